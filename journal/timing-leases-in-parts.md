@@ -37,7 +37,7 @@ We missed one more until we read the keep-alive stream: an error or a slow answe
 ## What it costs
 
 A Revoke is not atomic across shards. Keys in other shards expire while the home is down. A part stays listed when its last key has gone, so its shard is needed until the lease ends.
-If a recovery loses a part's record and the part expires before the next keep-alive, [the lease goes on without those keys](bugs/a-lease-outlives-an-unlisted-part.md).
+If a recovery loses a part's record and the part expires before the next keep-alive, the lease went on without those keys, until [holders remembered their newest expired parts](bugs/a-lease-outlives-an-unlisted-part.md).
 
 | Calls a second | 5fccd61 | With parts |
 |---|---|---|

@@ -1,4 +1,4 @@
-# A lease outlives a part whose record a recovery has lost (open)
+# A lease outlives a part whose record a recovery has lost (mostly fixed)
 
 **Found by** reading [the protocol](../timing-leases-in-parts.md).
 
@@ -7,7 +7,7 @@ The search then finds nothing, and keep-alives succeed. So a client may believe 
 
 **Cause.** Neither side has a trace of the part: the holder keeps only spans of numbers, and the home has lost the number.
 
-**Why it is open.** It takes `recover --accept-data-loss`, and a first put that is among the home's lost writes. A put in the home itself at that moment is lost too, with its lease alive, so holders must take their locks again in any case.
+**Why it was left open at first.** It takes `recover --accept-data-loss`, and a first put that is among the home's lost writes. A put in the home itself at that moment is lost too, with its lease alive, so holders must take their locks again in any case.
 
 | Not built | Why |
 |---|---|
@@ -15,4 +15,15 @@ The search then finds nothing, and keep-alives succeed. So a client may believe 
 | End every older lease if any holder has ended a part that the home cannot account for | Events' parts expire all the time, so each recovery or restore would end all leases |
 | Fail keep-alives until every holder has been searched | It closes only the second way, and ends every lease when the event shard is down after a restore |
 
-**Test.** `TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired`, marked as expected to fail.
+**The first row's argument was wrong.** No part is made while its home is down, and a recovery loses only the last listings. So the parts in question have the highest numbers of that home's,
+however long the outage lasts. The memory must cover the lost writes, and not the time.
+
+**The fix.** A holder keeps the ID, grant and number of the 4,096 highest-numbered expired parts of each home: 96 KiB a home. A search lists such a part as it would a live one, and a listed part that has ended ends its lease.
+A put that comes before any search is given the expired part's number in place of a new part.
+
+- Keeping the *last to expire* would not do. In an outage every part of that home expires, and those with longer TTLs would push the unlisted ones out.
+- The first version never finished its search, since it found the expired part again after listing it.
+
+**What remains.** More than 4,096 first puts among the lost writes, as in a restore of the home alone from an old backup; and keep-alives that pass over a holder while it cannot be reached.
+
+**Tests.** `TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired` and `TestTheNewestExpiredPartOutlastsAnyNumberOfOthers`.

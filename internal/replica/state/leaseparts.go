@@ -86,6 +86,9 @@ func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number in
 	left := after(listingTime, max(c.Left, time.Duration(c.TTL)*time.Second))
 	switch held, exists := ls.find(c.ID); {
 	case !exists:
+		if home, last := ls.expired.last(c.ID); home == c.Home && last.grant >= c.Since {
+			return shardapi.OK, int64(last.number) // which, once it is listed, ends the lease
+		}
 	case held.untimed() && held.is(c.Replaces):
 		made.closed, made.date, left = false, held.date, max(c.Left, 1)
 	case held.home == c.Home && held.serial >= c.Since:

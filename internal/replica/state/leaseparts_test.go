@@ -89,6 +89,8 @@ func TestALatePartDoesNotHideTheEndOfTheListedOne(t *testing.T) {
 	holder.do(shardapi.OpPartRenew, first.Append(nil), shardapi.OK)
 	holder.put("k", nil, id)
 	holder.pass(first.Left)
+	same(t, "the late part, while the holder remembers the first", holder.makePart(id, 1, 0).Number, first.Number)
+	clear(holder.leases.expired)
 	home.do(shardapi.OpPartList, holder.makePart(id, 1, 0).Append(nil), shardapi.LeaseChanged)
 	holder.do(shardapi.OpPartRenew, first.Append(nil), shardapi.LeaseNotFound)
 }

@@ -21,7 +21,10 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
 	}
 	switch {
-	case !exists || l.closed && !l.isPart():
+	case !exists:
+		home, last := ls.expired.last(id)
+		f.Home, f.Grant, f.Number = home, last.grant, last.number
+	case l.closed && !l.isPart():
 	case l.untimed():
 		f.Kind, f.Number = shardapi.UntimedPart, l.serial
 	case l.closed:

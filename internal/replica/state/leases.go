@@ -48,7 +48,8 @@ type leaseTables struct {
 	byID       *btree.BTreeG[lease]
 	parts      *btree.BTreeG[shardapi.LeasePart] // that other shards hold, by ID and shard
 	numbered   []numberSpan                      // of the parts that this shard has made
-	seals      map[int64]int64                   // their numbers, by lease ID: see leaseseals.go
+	expired    expiredParts
+	seals      map[int64]int64 // their numbers, by lease ID: see leaseseals.go
 	lastSerial uint64
 	former     formerLeases
 }
@@ -64,7 +65,7 @@ func newLeases(k *keys, g *guard, o *ordering) leases {
 	ls.parts = newTree(func(a, b shardapi.LeasePart) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Shard, b.Shard))
 	})
-	ls.seals, ls.former.endedSet = map[int64]int64{}, map[grantID]bool{}
+	ls.expired, ls.seals, ls.former.endedSet = expiredParts{}, map[int64]int64{}, map[grantID]bool{}
 	return ls
 }
 
@@ -161,7 +162,9 @@ func (ls *leases) expire(budget int) {
 		e, _ := ls.byDeadline.Min()
 		l, _ := ls.find(e.id)
 		budget -= 1 + int(ls.end(l))
-		ls.unlist(l.id)
+		if ls.unlist(l.id); l.isPart() && !l.closed {
+			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number})
+		}
 	}
 }
 

@@ -14,12 +14,13 @@ import (
 const (
 	fullLeaseRecord byte = iota + 23 // in place of a leaseRecord or datedLeaseRecord, and its granterRecord
 	partNumbersRecord
+	expiredPartRecord
 )
 
 func (t *leaseTables) clone() leaseTables {
 	c := *t
 	c.byID, c.parts, c.numbered = t.byID.Copy(), t.parts.Copy(), slices.Clone(t.numbered)
-	c.seals, c.former.endedSet = maps.Clone(t.seals), nil
+	c.expired, c.seals, c.former.endedSet = t.expired.clone(), maps.Clone(t.seals), nil
 	return c
 }
 
@@ -56,6 +57,7 @@ func (t *leaseTables) write(out *blockWriter) {
 	for _, span := range t.numbered {
 		out.record(partNumbersRecord, int64(span.first), int64(span.last))
 	}
+	t.expired.write(out)
 	for p := range t.parts.Scan {
 		out.record(listedPartRecord)
 		out.block = p.Append(out.block)
@@ -90,6 +92,8 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		return ok
 	case partNumbersRecord:
 		ls.numbered = append(ls.numbered, numberSpan{r.Uint(), r.Uint()})
+	case expiredPartRecord:
+		ls.expired.readRecord(r)
 	case listedPartRecord:
 		ls.parts.Set(shardapi.ReadLeasePart(r))
 	case endedCopyRecord:

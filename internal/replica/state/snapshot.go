@@ -71,7 +71,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord:
+	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
 		return endedCopyRecord

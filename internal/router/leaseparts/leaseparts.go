@@ -11,7 +11,7 @@
 //     it has ended, which ends the lease, or was lost in a restore or a recovery, and is to be made again.
 //   - A Revoke ends the lease, after which no part is listed, and then the parts. Any that it misses are renewed no more, and expire.
 //   - A home that has been restored or recovered may have lost some of a list. It searches every holder before it trusts that list again.
-//     That misses a part which has expired by then, and the lease goes on without its keys.
+//     Holders remember their newest expired parts for that search.
 //
 // Any step may be repeated, overtaken or left out by a caller that dies.
 package leaseparts

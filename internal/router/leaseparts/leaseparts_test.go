@@ -2,7 +2,6 @@ package leaseparts
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -225,28 +223,34 @@ func (c *clients) expectAllToExpire() {
 }
 
 func TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
-		run := func(act func(context.Context, Home, int64, string)) {
-			go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }}, 1, "x")
-			for synctest.Wait(); len(c.waiting) > 0; {
-				c.deliver(math.MaxInt32)
+	for _, putsFirst := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
+			run := func(act func(context.Context, Home, int64, string)) {
+				go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }}, 1, "x")
+				for synctest.Wait(); len(c.waiting) > 0; {
+					c.deliver(math.MaxInt32)
+				}
 			}
-		}
-		home := c.shards["a"]
-		run(c.grant)
-		home.save()
-		if run(c.put); c.counts["puts"] != 1 {
-			t.Fatal("the put failed")
-		}
-		home.down = true
-		c.pass(ttl)
-		home.recoverFromSaved()
-		home.down = false
-		var broken error
-		if run(c.keepAlive); c.counts["keep-alives"] > 0 && c.shards["x"].Stats().Keys == 0 {
-			broken = errors.New("a keep-alive was confirmed, though the lease's key has expired")
-		}
-		knownbug.Shows(t, "a lease outlives a part whose record a recovery has lost", broken)
-	})
+			home, holder := c.shards["a"], c.shards["x"]
+			run(c.grant)
+			home.save()
+			if run(c.put); c.counts["puts"] != 1 {
+				t.Fatal("the put failed")
+			}
+			home.down = true
+			c.pass(ttl)
+			holder.save()
+			holder.restore()
+			home.recoverFromSaved()
+			if home.down = false; putsFirst {
+				run(c.put)
+			}
+			run(c.keepAlive)
+			run(c.keepAlive)
+			if c.counts["keep-alives"] > 0 || holder.Stats().Keys > 0 || c.peek("a", 1).Kind != shardapi.NoLease {
+				t.Errorf("a lease goes on, though its key has expired: %v", c.counts)
+			}
+		})
+	}
 }

@@ -52,7 +52,7 @@ func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts, patience ti
 		part, listed := lease.PartIn(holder)
 		held, _, doubt := h.Shards.look(looking, part)
 		switch doubts[i] = doubt; {
-		case listed && held.Fate == shardapi.PartHeld:
+		case listed && (held.Fate == shardapi.PartHeld || held.Number == part.Number):
 		case held.Kind == shardapi.UntimedPart:
 			doubts[i] = ShardError{Shard: holder, Code: shardapi.NoLeader}
 		case h.claims(lease, held):

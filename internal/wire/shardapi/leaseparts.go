@@ -123,7 +123,7 @@ type LeaseFacts struct {
 	Granter int64 // stands for the identity of the client that granted it, or is 0
 	After   int64 // a key that is no newer than this revision had an earlier lease with the ID
 
-	// Of a part.
+	// Of a part. With NoLease, Grant, Number and Home are those of the last that expired, if the shard remembers one.
 	Fate   PartFate // of the one that was asked about
 	Number uint64
 	Home   string

@@ -1,0 +1,63 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// mostExpiredParts are remembered for each home.
+const mostExpiredParts = 4096
+
+// expiredParts are, by home and in the order of their numbers, the newest of the open parts that have expired.
+//
+// A recovered home learns from them that a lease has ended whose part it no longer lists. Only its last listings can be lost,
+// and no part is made while it is down. So those parts stay the newest, however long that lasts and whatever else expires.
+type expiredParts map[string][]expiredPart
+
+type expiredPart struct {
+	id            int64
+	grant, number uint64
+}
+
+func (e expiredParts) add(home string, p expiredPart) {
+	at, _ := slices.BinarySearchFunc(e[home], p, func(a, b expiredPart) int { return cmp.Compare(a.number, b.number) })
+	parts := slices.Insert(e[home], at, p)
+	e[home] = parts[max(len(parts)-mostExpiredParts, 0):]
+}
+
+// last returns the newest with an ID, or zeros.
+func (e expiredParts) last(id int64) (home string, last expiredPart) {
+	for of, parts := range e {
+		for _, p := range parts {
+			if p.id == id && p.number > last.number {
+				home, last = of, p
+			}
+		}
+	}
+	return home, last
+}
+
+func (e expiredParts) clone() expiredParts {
+	c := expiredParts{}
+	for home, parts := range e {
+		c[home] = slices.Clone(parts)
+	}
+	return c
+}
+
+func (e expiredParts) write(out *blockWriter) {
+	for _, home := range slices.Sorted(maps.Keys(e)) {
+		for _, p := range e[home] {
+			out.record(expiredPartRecord, p.id, int64(p.grant), int64(p.number))
+			out.block = codec.AppendBytes(out.block, home)
+		}
+	}
+}
+
+func (e expiredParts) readRecord(r *codec.Reader) {
+	p := expiredPart{r.Int(), r.Uint(), r.Uint()}
+	e.add(string(r.Bytes()), p)
+}
