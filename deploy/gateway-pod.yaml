@@ -36,7 +36,7 @@ spec:
         allowPrivilegeEscalation: false
         readOnlyRootFilesystem: true
         capabilities: {drop: [ALL]}
-      # Nodes stay with a frozen gateway until it is killed, so that must take well under their 40 s.
+      # The gateway replaces its own serving process if that freezes. This covers the whole container, well within the nodes' 40 s.
       livenessProbe:
         httpGet: {host: 127.0.0.1, port: 6445, path: /livez}
         initialDelaySeconds: 10

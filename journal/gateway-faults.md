@@ -23,9 +23,23 @@ One run each of `keyspace-gateway drill --nodes 300 --events 1500`, on four core
 | A lease router freezes | All | 709 ms; 1.1 s | 0 |
 | **One of two gateways freezes for 70 s** | 2,192 of 2,265 | 43 s; 50 s | **92** |
 
+## A frozen gateway
+
+A frozen gateway cannot close its connections, and client-go takes 45 s to give one up. That was the last row. Something else must close them.
+
+| Who | Verdict |
+|---|---|
+| The load balancer, or the pod's liveness probe | Both are the operator's to set up, so the default was not safe |
+| A thread of the gateway | SIGSTOP and a stuck collector stop it too |
+| A child that watches the gateway | Nobody would start another, and in a container the first process cannot be killed from inside |
+| **A parent, with the watchdog of [routers](leaving-a-bad-router.md)** | Chosen. It has the same guards against a starved machine |
+
+The parent replaces only a process that it has ended itself. After any other end it exits too, so bad flags fail as before, and a crash is left to whatever restarts the command.
+It does not hold the listening socket: a refused connection sends a node to another gateway at once. `TestNodesLeaveAFrozenGateway` now passes with its limit of 2 s unchanged.
+The drill's `--pause gateway` strikes the child, and the test checks that connections broke, since pausing the parent would harm nobody.
+
 ## What is not solved
 
-**A frozen gateway cannot close its connections**, and client-go takes 45 s to give one up. Something else must close them, and the drill has nothing that does.
-The static pod's liveness probe is set to have the kubelet kill it within about 10 s, which makes it the first row. A load balancer that resets connections also covers a machine that has vanished. Neither has been run.
+A machine that freezes or vanishes whole still needs a load balancer that resets connections. That has not been run.
 
 While an apiserver freezes, the Events that it holds can fill the seats that are left. Events then stop until its connection ends: the quiet namespace's p99 was 5 s in that run.

@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -20,7 +21,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "keyspace-gateway:", err)
+		if !errors.Is(err, errSaid) {
+			fmt.Fprintln(os.Stderr, "keyspace-gateway:", err)
+		}
 		os.Exit(1)
 	}
 }

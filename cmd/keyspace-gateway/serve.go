@@ -6,13 +6,16 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/gateway"
 	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/host/pulse"
 	"example.com/keyspace.git/internal/host/share"
 )
 
@@ -31,7 +34,12 @@ func serveCommand() *cobra.Command {
 		Use:   "keyspace-gateway",
 		Short: "Forward nodes' requests to the apiservers, so that no flood of Events delays their Leases",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)); !pulse.Watched() {
+				return supervise(cmd.Context(), o.Log)
+			}
+			return o.run(cmd)
+		},
 	}
 	flags := cmd.Flags()
 	required := func(value *string, name, usage string) {
@@ -69,7 +77,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	o.Pulse = pulse.Inherited()
+	// A signal to the whole group comes a second time from the parent, and must not cut the shutdown short.
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 
 	listener, err := net.Listen("tcp", o.listen)
 	if err != nil {
@@ -91,7 +101,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		}
 		defer server.Close()
 	}
-	o.Log.Info("serving", "address", listener.Addr())
+	o.Log.Info("serving", "address", listener.Addr(), "pid", os.Getpid())
 	<-cmd.Context().Done()
 	g.Shutdown()
 	return nil

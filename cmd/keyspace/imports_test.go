@@ -67,11 +67,12 @@ var mayImport = map[string]string{
 	// Running and operating a cluster.
 	"build":       "link",
 	"gctune":      "",
+	"pulse":       "pause",
 	"share":       "replica",
 	"adminserver": "build",
 	"adminapi":    "build share",
 	"statustable": "adminapi",
-	"host":        "adminapi adminserver gctune",
+	"host":        "adminapi adminserver gctune pulse",
 	"kubeflags":   "topology",
 	"livecopy":    "leaseparts stripes",
 	"purge":       "shardapi",

@@ -2,7 +2,6 @@ package kubernetes
 
 import (
 	"encoding/json"
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/drill/record"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/testkit/kubelets"
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
 )
@@ -37,11 +35,12 @@ func TestKubeletsGetRightAnswers(t *testing.T) {
 func TestNodesLeaveAFrozenGateway(t *testing.T) {
 	needKubernetes(t)
 	report := drillKubelets(t, "--keyspace", harness.Binary(t, false), "--gateways", "2", "--pause", "gateway")
-	var stayed error
 	if slowest := report.Seconds.Flow(record.Leases).Write.Percentile(100); slowest > 2*time.Second {
-		stayed = fmt.Errorf("a renewal waited %v for a gateway that was paused for 4 s", slowest)
+		t.Errorf("a renewal waited %v for a gateway that was paused for 4 s", slowest)
 	}
-	knownbug.Shows(t, "nodes stay with a frozen gateway", stayed)
+	if report.Seconds.Counts()[record.WatchBreaks] == 0 {
+		t.Error("no node lost its connection, so the pause has missed the process that serves")
+	}
 }
 
 // drillKubelets plays a small drill, and checks its answers.

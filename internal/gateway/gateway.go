@@ -34,6 +34,7 @@ import (
 
 const (
 	reloadEvery = time.Second
+	pulseEvery  = 100 * time.Millisecond
 	// At a shutdown, requests that are under way get this long, beside the time in which watches are ended.
 	finishTimeout = 10 * time.Second
 	// mostCopyBytes holds the latest half million Events.
@@ -51,7 +52,9 @@ type Options struct {
 	ShutdownDelay time.Duration
 	// Direct is nil to forward everything.
 	Direct *direct.Options
-	Log    *slog.Logger
+	// Pulse is called ten times a second while the gateway makes progress.
+	Pulse func()
+	Log   *slog.Logger
 }
 
 // A Gateway holds no data, and knows nothing of other gateways.
@@ -106,7 +109,18 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),
 	})
 	go g.reload(ctx)
+	go g.beat(ctx)
 	return g, nil
+}
+
+// beat calls Pulse for as long as requests can move: goroutines get to run, and the gates' locks come free. It waits for no apiserver or shard.
+func (g *Gateway) beat(ctx context.Context) {
+	for alive := true; alive; alive = pause.For(ctx, pulseEvery) {
+		g.handler.events.Stats()
+		g.handler.directEvents.Stats()
+		g.handler.arrivals.Stats()
+		g.options.Pulse()
+	}
 }
 
 // reload takes up changes to the credentials' files, and logs each change and each new problem.

@@ -17,6 +17,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/pulse"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -65,7 +66,7 @@ type worker struct {
 	done   chan struct{}      // its last child has ended
 	child  atomic.Pointer[os.Process]
 
-	watchdog watchdog // of a router
+	watchdog pulse.Watchdog // of a router
 }
 
 // Stop ends every process of the directory, paused ones and those that were
@@ -157,26 +158,16 @@ func (l *Local) runOnce(ctx context.Context, w *worker, m topology.Process) erro
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = stderr, stderr
 	if !l.outlive {
-		cmd.SysProcAttr = dieWithParent()
+		cmd.SysProcAttr = pulse.DieWithParent()
 	}
-	var beats *pulse
 	if l.restart && m.Kind == topology.RouterKind {
-		if beats, err = attachPulse(cmd); err != nil {
-			return err
-		}
-		defer beats.Close()
+		_, err := w.watchdog.Run(ctx, cmd, l.log.With("id", m.ID), w.child.Store)
+		return err
 	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	w.child.Store(cmd.Process)
-	if beats != nil {
-		var watching sync.WaitGroup
-		defer watching.Wait()
-		running, ended := context.WithCancel(ctx)
-		defer ended()
-		watching.Go(func() { w.watchdog.watch(running, cmd.Process, beats, l.log.With("id", m.ID)) })
-	}
 	return cmd.Wait()
 }
 

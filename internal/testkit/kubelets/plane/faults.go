@@ -42,7 +42,7 @@ func (pids PIDs) Signal(signal syscall.Signal) (err error) {
 func (p *Plane) Find(ctx context.Context, victim string) (PIDs, error) {
 	name, part, ofStore := strings.Cut(victim, "-")
 	if !ofStore {
-		return PIDs{p.processes.of(Role(victim))[0].Pid}, nil
+		return PIDs{p.processes.of(Role(victim))[0].worker()}, nil
 	}
 	status, err := p.keyspaceStatus(ctx)
 	if err != nil {

@@ -24,7 +24,7 @@ type Meter struct {
 func (p *Plane) Meter(ctx context.Context) (*Meter, error) {
 	m := &Meter{roles: map[int]Role{os.Getpid(): Nodes}, used: map[int]float64{}}
 	for _, process := range p.processes.started {
-		m.roles[process.Pid] = process.role
+		m.roles[process.Pid], m.roles[process.worker()] = process.role, process.role
 	}
 	if p.options.Etcd == "" {
 		status, err := p.keyspaceStatus(ctx)

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -31,6 +33,17 @@ type process struct {
 	role  Role
 	log   string
 	ended chan struct{}
+}
+
+// worker returns the pid of a child, such as the process in which a gateway serves, or else the process's own.
+func (p *process) worker() int {
+	all, _ := procfs.AllProcs() // none, where there is no /proc
+	for _, other := range all {
+		if stat, err := other.Stat(); err == nil && stat.PPID == p.Pid {
+			return other.PID
+		}
+	}
+	return p.Pid
 }
 
 // processes runs programs, each with its log in a directory.

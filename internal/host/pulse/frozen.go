@@ -1,9 +1,10 @@
-package host
+package pulse
 
 import (
 	"context"
 	"log/slog"
 	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -12,16 +13,16 @@ import (
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// A frozen router's kernel keeps its connections open, and etcd's client goes on using them. So its supervisor ends it.
+// The kernel keeps a frozen router's or gateway's connections open, and clients go on using them. So its parent ends it.
 // A replica needs no such help: its peers and the routers pass it over by themselves.
 //
-// Invariant: a router is ended only for time in which it could have beaten and did not. Time counts look by look,
-// so none passes while the supervisor is paused, and a look does not count if the router is waiting for a core.
+// Invariant: a process is ended only for time in which it could have beaten and did not. Time counts look by look,
+// so none passes while the parent is paused, and a look does not count if the process is waiting for a core.
 // Whatever else may fool that, patience doubles with each ending in a row after the first few, so there is no loop.
 const (
 	frozenLook  = 100 * time.Millisecond
 	frozenAfter = time.Second
-	// A router that works on a core without beating gets this many times as long, since it may only have much to do.
+	// A process that works on a core without beating gets this many times as long, since it may only have much to do.
 	busyAllowance = 5
 	// hastyEndings in a row leave the patience as it is. A run of soundRun ends the row.
 	hastyEndings = 3
@@ -35,8 +36,8 @@ type sighting struct {
 	worked   time.Duration // on cores, since the last look
 }
 
-// A watchdog judges the runs of one router. It reads no clock.
-type watchdog struct {
+// A Watchdog judges the runs of one program. The zero value is ready.
+type Watchdog struct {
 	endings int // in a row
 
 	// Of the present run:
@@ -44,10 +45,10 @@ type watchdog struct {
 	silent time.Duration // that counts against it, since its last
 }
 
-func (w *watchdog) newRun() { w.sound, w.silent = 0, 0 }
+func (w *Watchdog) newRun() { w.sound, w.silent = 0, 0 }
 
 // frozen takes one look, and reports whether the run must be ended.
-func (w *watchdog) frozen(s sighting) bool {
+func (w *Watchdog) frozen(s sighting) bool {
 	switch {
 	case s.beaten:
 		if w.sound, w.silent = w.sound+frozenLook, 0; w.sound >= soundRun {
@@ -66,8 +67,27 @@ func (w *watchdog) frozen(s sighting) bool {
 	return true
 }
 
+// Run runs a command to its end, and watches it until ctx ends. It calls started once there is a process.
+func (w *Watchdog) Run(ctx context.Context, cmd *exec.Cmd, log *slog.Logger, started func(*os.Process)) (frozen bool, err error) {
+	beats, err := attachPulse(cmd)
+	if err != nil {
+		return false, err
+	}
+	defer beats.Close()
+	if err := cmd.Start(); err != nil {
+		return false, err
+	}
+	started(cmd.Process)
+	running, ended := context.WithCancel(ctx)
+	verdict := make(chan bool)
+	go func() { verdict <- w.watch(running, cmd.Process, beats, log) }()
+	err = cmd.Wait()
+	ended()
+	return <-verdict, err
+}
+
 // watch ends a run that freezes before ctx ends.
-func (w *watchdog) watch(ctx context.Context, process *os.Process, pulse *pulse, log *slog.Logger) {
+func (w *Watchdog) watch(ctx context.Context, process *os.Process, pulse *pulse, log *slog.Logger) (frozen bool) {
 	w.newRun()
 	var before time.Duration // its time on cores at the last look, if that found no beat
 	for pause.For(ctx, frozenLook) {
@@ -82,10 +102,11 @@ func (w *watchdog) watch(ctx context.Context, process *os.Process, pulse *pulse,
 			_ = process.Signal(syscall.SIGQUIT) // one that can still run prints its stacks. A signal fails only if it has gone
 			pause.For(ctx, frozenLook)
 			_ = process.Kill()
-			log.Warn("a router made no progress, and was ended so that its clients leave", "for", w.silent, "times_in_a_row", w.endings)
-			return
+			log.Warn("a process made no progress, and was ended so that its clients leave", "for", w.silent, "times_in_a_row", w.endings)
+			return true
 		}
 	}
+	return false
 }
 
 // schedulingOf reports whether a process wants a core, and how long it has had one. Where there is no /proc it finds neither.

@@ -1,4 +1,4 @@
-package host
+package pulse
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 // lasts returns for how long a run goes on while every look finds the same, or a day.
-func (w *watchdog) lasts(s sighting) (passed time.Duration) {
+func (w *Watchdog) lasts(s sighting) (passed time.Duration) {
 	for passed = frozenLook; passed < 24*time.Hour && !w.frozen(s); {
 		passed += frozenLook
 	}
@@ -23,7 +23,7 @@ func TestARouterIsEndedOnlyForTimeInWhichItCouldHaveBeaten(t *testing.T) {
 		"given 1% of a core":    {sighting{runnable: true, worked: frozenLook / 100}, 500 * time.Second},
 		"given no core":         {sighting{runnable: true}, 24 * time.Hour},
 	} {
-		var w watchdog
+		var w Watchdog
 		if w.lasts(c.sighting) < 24*time.Hour {
 			t.Errorf("%s: it is ended while it starts", name)
 		}
@@ -35,7 +35,7 @@ func TestARouterIsEndedOnlyForTimeInWhichItCouldHaveBeaten(t *testing.T) {
 }
 
 func TestARouterThatAlwaysSeemsFrozenIsNotEndedInALoop(t *testing.T) {
-	var w watchdog
+	var w Watchdog
 	freeze := func(after time.Duration) time.Duration {
 		w.newRun()
 		for range after / frozenLook {

@@ -1,4 +1,5 @@
-package host
+// Package pulse lets a parent judge a process by its progress, and end it if it freezes.
+package pulse
 
 import (
 	"errors"
@@ -7,14 +8,14 @@ import (
 	"syscall"
 )
 
-// A router shows its supervisor that it makes progress by writing to a pipe that it inherits.
+// A process shows its parent that it makes progress by writing to a pipe that it inherits.
 // Unlike a port, that needs no certificate, no free file and no network.
 const (
 	pulseVariable = "KEYSPACE_PULSE" // set if pulseFile is that pipe
 	pulseFile     = 3
 )
 
-// A pulse is the supervisor's side of that pipe.
+// A pulse is the parent's side of that pipe.
 type pulse struct{ in, out *os.File }
 
 // attachPulse gives a pipe to a command that has not started.
@@ -30,7 +31,7 @@ func attachPulse(cmd *exec.Cmd) (*pulse, error) {
 func (p *pulse) Close() error { return errors.Join(p.in.Close(), p.out.Close()) }
 
 // felt reports whether the process has beaten since the last call. It asks the kernel and waits for nothing,
-// so a supervisor that was itself paused or starved misses no beat.
+// so a parent that was itself paused or starved misses no beat.
 func (p *pulse) felt() (beaten bool) {
 	raw, err := p.in.SyscallConn()
 	if err == nil {
@@ -44,12 +45,15 @@ func (p *pulse) felt() (beaten bool) {
 	return beaten || err != nil
 }
 
-// inheritedPulse returns the function with which this process beats. It does nothing in one that no supervisor watches.
-func inheritedPulse() func() {
-	if os.Getenv(pulseVariable) == "" {
+// Watched reports whether this process was started by a Watchdog.
+func Watched() bool { return os.Getenv(pulseVariable) != "" }
+
+// Inherited returns the function with which this process beats. It does nothing in one that no parent watches.
+func Inherited() func() {
+	if !Watched() {
 		return func() {}
 	}
 	syscall.CloseOnExec(pulseFile)
 	out := os.NewFile(pulseFile, "pulse")
-	return func() { _, _ = out.Write([]byte{0}) } // it fails once the supervisor has gone
+	return func() { _, _ = out.Write([]byte{0}) } // it fails once the parent has gone
 }
