@@ -134,25 +134,6 @@ func TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns(t *testing.T) {
 	run(t, g.Cluster, g.asOperator("apply")...)
 }
 
-func TestAReplaceShutsOutNoCertificateThatAMemberShares(t *testing.T) {
-	t.Parallel()
-	g := planWithTLS(t)
-	for _, kind := range []string{".crt", ".key"} {
-		write(t, filepath.Join(g.certs, "peer-c"+kind), read(t, filepath.Join(g.certs, "peer-a"+kind)))
-	}
-	g.foundWithSpare()
-	g.stop("a")
-	if out := run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...); !strings.Contains(out, "since c presents one") {
-		t.Error("it did not say that the certificate stays good:\n", out)
-	}
-	for _, name := range []string{"b", "c", "d"} {
-		if _, err := os.Stat(filepath.Join(g.Dir, name, "removed-machines")); err == nil {
-			t.Error(name, "shuts a certificate out")
-		}
-	}
-	g.waitWhole()
-}
-
 func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 	t.Parallel()
 	g := planWithTLS(t)

@@ -40,13 +40,16 @@ type callers struct {
 }
 
 // admit refuses a router that the file has dropped, and calls hangUp if a later one does so before release. Other callers give no name.
-func (all *callers) admit(name string, hangUp func()) (release func(), err error) {
+func (all *callers) admit(name, certificate string, hangUp func()) (release func(), err error) {
 	c := &caller{hangUp: hangUp}
 	if parts, _ := fmt.Sscanf(name, callerFormat, &c.generation, &c.id, &c.machine); parts < 3 {
 		return func() {}, nil
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	if err := all.file.CheckCertificate(certificate, c.machine); err != nil {
+		return nil, err
+	}
 	all.open[c] = true
 	if c.isDroppedBy(all.file) {
 		all.forgetSoon(c)

@@ -90,5 +90,12 @@ func restoredRemovals(own *topology.Cluster, o MachineOptions) adminapi.Removals
 
 // openTrust returns the certificates with which a machine here serves.
 func (s *site) openTrust(m *topology.Machine) (*trust.Store, error) {
-	return trust.Open(m.TLS.ShuttingOut(s.dir.path(removedFile)))
+	store, err := trust.Open(m.TLS.ShuttingOut(s.dir.path(removedFile)))
+	if err != nil {
+		return nil, err
+	}
+	if err := s.cluster.CheckCertificate(store.Name(), m.Name); err != nil {
+		return nil, fmt.Errorf("%w: give %s its own, which `keyspace certs` makes", err, m.Name)
+	}
+	return store, nil
 }

@@ -53,7 +53,7 @@ func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
 // dial returns a connection that closes when ctx ends, the peer moves, or hangUp is called.
 func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purpose) (conn *link.Conn, hangUp func(), err error) {
 	address, there, release := to.Locate(ctx)
-	if conn, err = link.Dial(there, address, c.Trust.ClientTLS(), c.hello(to, purpose)); err != nil {
+	if conn, err = link.Dial(there, address, c.Trust.ClientTLSTo(c.Cluster.PassesFor(to)), c.hello(to, purpose)); err != nil {
 		release()
 		return nil, nil, err
 	}
@@ -74,7 +74,7 @@ func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 
 // admitPeer refuses a member that has been removed. It also refuses one at an address that its machine no longer has,
 // which could be a second voter with one ID. It calls hangUp if either comes about before release.
-func (c *core) admitPeer(h link.Hello, hangUp func()) (p *peer, release func(), err error) {
+func (c *core) admitPeer(h link.Hello, certificate string, hangUp func()) (p *peer, release func(), err error) {
 	c.drive(func(*consensus.Node) { c.peerKeeper.keepUp(c); p = c.peers[h.From] })
 	switch {
 	case h.To != c.self.RaftID:
@@ -84,12 +84,15 @@ func (c *core) admitPeer(h link.Hello, hangUp func()) (p *peer, release func(), 
 	case p.Address != h.FromAddress:
 		return nil, nil, fmt.Errorf("%s is at %s in the cluster file of %s", p.ID, p.Address, c.self.ID)
 	}
+	if err := c.Cluster.PassesFor(p.Replica)(certificate); err != nil {
+		return nil, nil, err
+	}
 	stop := context.AfterFunc(p.ctx, hangUp)
 	return p, func() { stop() }, nil
 }
 
 func (c *core) keepConnected(p *peer) {
-	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLSTo(c.Cluster.PassesFor(p.Replica)), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
 		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
 		defer c.versions.hold(conn.Version, conn.Close)()
 		if c.versions.check(conn.Version) != nil {

@@ -62,8 +62,8 @@ type Options struct {
 	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
 	// the replica leads a shard that has untimed parts of leases.
 	Beside func(ctx context.Context, leadsUntimed func() bool)
-	// AdmitCaller, unless it is nil, can refuse a router by the name in its Hello, or hang up on it later. It must not block.
-	AdmitCaller func(name string, hangUp func()) (release func(), err error)
+	// AdmitCaller, unless it is nil, can refuse a router by the names in its Hello and its certificate, or hang up on it later. It must not block.
+	AdmitCaller func(name, certificate string, hangUp func()) (release func(), err error)
 }
 
 // A process is what outlasts any one opening of the log.

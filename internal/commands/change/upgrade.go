@@ -50,6 +50,11 @@ func wasTooSlow(said string) bool {
 
 // takeCensus fails unless every machine has a program that runs, and all those can talk to each other.
 func (s *session) takeCensus(ctx context.Context) (c census, err error) {
+	for _, m := range s.cluster.Machines {
+		if err := s.cluster.CheckCertificate(s.supervisors[m.Name].Certificate, m.Name); err != nil {
+			return c, fmt.Errorf("nothing was stopped, since %w: give %s its own, which `keyspace certs` makes", err, m.Name)
+		}
+	}
 	err = s.await(ctx, safeTimeout, func() error {
 		c.processes = s.askProcesses(ctx)
 		for _, p := range c.processes {

@@ -37,7 +37,7 @@ func (c *Client) connect(r *replica) {
 	var ctx context.Context
 	ctx, r.hangUp = context.WithCancel(*c.rest.awake.Load())
 	c.links.Go(func() {
-		link.Maintain(ctx, r.member, c.options.Trust.ClientTLS(), c.hello(r, link.Writes), c.options.Log, func(conn *link.Conn) {
+		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), c.hello(r, link.Writes), c.options.Log, func(conn *link.Conn) {
 			defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
 			c.listen(r, conn)
 		})

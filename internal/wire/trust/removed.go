@@ -63,20 +63,3 @@ var errRemoved = errors.New("has been removed from the cluster")
 func removedError(state *tls.ConnectionState) error {
 	return fmt.Errorf("the machine %q %w", Identity(state), errRemoved)
 }
-
-// PeerTLS is ServerTLS(Peer) for one connection, except that a removed machine may finish the handshake, and so prove that it has the key.
-// The caller may then read who dials, but must serve nothing if refusal returns an error.
-func (s *Store) PeerTLS() (config *tls.Config, refusal func() error) {
-	var removed error
-	if config = s.ServerTLS(Peer); config != nil {
-		verify := config.VerifyConnection
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			err := verify(state)
-			if errors.Is(err, errRemoved) {
-				removed, err = err, nil
-			}
-			return err
-		}
-	}
-	return config, func() error { return removed }
-}

@@ -52,10 +52,10 @@ func TestOnlyTheHolderOfARemovedKeyIsHeardOut(t *testing.T) {
 		"another authority's":    {pair: pairOf(newAuthority(t), Peer)},
 		"a monitor of that name": {pair: pairOf(a, Monitor)},
 	} {
-		config, refusal := server.PeerTLS()
+		config, from := server.PeerTLS()
 		err := handshake(t, config, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{c.pair}})
-		if (err == nil) != c.heard || c.heard && (refusal() != nil) != c.refused {
-			t.Errorf("%s: the handshake gave %v, and the refusal is %v", name, err, refusal())
+		if (err == nil) != c.heard || c.heard && (from.Refusal != nil) != c.refused {
+			t.Errorf("%s: the handshake gave %v, and the refusal is %v", name, err, from.Refusal)
 		}
 	}
 }

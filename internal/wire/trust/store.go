@@ -164,8 +164,7 @@ func (s *Store) ServerTLS(allowed ...Role) *tls.Config {
 }
 
 // ClientTLS returns a new config for connecting to any process of the cluster.
-// The server must be a peer. Its host name is not checked, since every peer is
-// trusted with all the data.
+// The server must be a peer. ClientTLSTo also checks which.
 func (s *Store) ClientTLS() *tls.Config {
 	if s == nil {
 		return nil
