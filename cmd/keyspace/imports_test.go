@@ -42,6 +42,7 @@ var mayImport = map[string]string{
 	"access":    "admission",
 	"quota":     "admission",
 	"readroom":  "admission",
+	"gets":      "shardclient",
 	"traffic":   "access quota",
 	"topology":  "access trust",
 	"link":      "netpace pause quick tlsio topology",
@@ -62,7 +63,7 @@ var mayImport = map[string]string{
 	"leaseparts": "shardclient",
 	"locks":      "etcdwire pause rpc",
 	"doorman":    "pause rpc topology",
-	"router":     "doorman leaseparts locks readroom fanout stripes rpc traffic",
+	"router":     "doorman gets leaseparts locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",

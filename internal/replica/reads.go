@@ -19,7 +19,7 @@ const catchUpWithin = 100 * time.Millisecond
 
 // A small request can have a huge answer, so a connection builds and holds only this many at a time.
 const (
-	maxQuickAnswers = 16 // of one key each
+	maxQuickAnswers = 16 // of one key or one batch of gets each
 	maxOtherAnswers = 4
 )
 
@@ -135,7 +135,7 @@ func (r *reader) start(q question, allowed bool) {
 }
 
 func (r *reader) isQuick(op shardapi.Op) bool {
-	return !r.bulk && (op == shardapi.OpRange || op == shardapi.OpRevision)
+	return !r.bulk && (op == shardapi.OpGets || op == shardapi.OpRange || op == shardapi.OpRevision)
 }
 
 func (r *reader) answerInTime(q question) {

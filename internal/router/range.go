@@ -86,15 +86,21 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		go func() { call.Reply(p.answerProbe(call.Context(), call.Body(), linearizable)) }()
 		return nil
 	}
+	if op := &request.Ops[0]; op.IsPlainGet() && !p.isPrompt(op) {
+		c, err := p.admitToOneShard(call, "read", request.Spans(), d)
+		if err == nil {
+			startGet(call, c)
+		}
+		return err
+	}
 	q, err := p.newQuery(call.Peer(), request, len(call.Body()))
 	if err != nil {
 		return err
 	}
 	q.detour = d
 	if q.small() || q.pieces == nil && !q.op.InKeyOrder() {
-		read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
-		q.prompt = !read.Linearizable || len(q.op.End) == 0 && p.cluster.IsHealthKey(q.op.Key)
-		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
+		q.prompt = p.isPrompt(&q.op)
+		q.serveOnePage(call)
 		return nil
 	}
 	q.serveRead(call, q.pool(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
@@ -107,10 +113,17 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 	return nil
 }
 
-func (q *query) readOnePage(ctx context.Context, room *room, read shardclient.Read) (response, error) {
-	p := q.shard.readPage(ctx, q.ticket, read)
-	room.keep(p.buffer)
-	return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
+func (p *port) isPrompt(op *etcdwire.Op) bool {
+	return op.Serializable || len(op.End) == 0 && p.cluster.IsHealthKey(op.Key)
+}
+
+func (q *query) serveOnePage(call *rpc.Call) {
+	read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
+	q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
+		p := q.shard.readPage(ctx, q.ticket, read)
+		room.keep(p.buffer)
+		return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
+	})
 }
 
 // collect reads the whole range into one response.

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/fanout"
+	"example.com/keyspace.git/internal/router/gets"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/router/traffic"
@@ -40,6 +41,9 @@ const maxPageReads, rationedPageReads = 32, 4
 // rationedGets are 10,000 a second across zones.
 const maxGets, rationedGets = 1024, 128
 
+// maxBatchedGets is maxGets for those that go in batches. They are 200,000 a second at 40 ms each.
+const maxBatchedGets = 8192
+
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2
 
@@ -64,6 +68,7 @@ type shard struct {
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
+	batchers  []*gets.Batcher
 	gets      getTurns
 	txnReads  getTurns      // apart, so that no write is refused for the gets that wait
 	ration    *quota.Ration // nil unless the shard rations work
@@ -102,6 +107,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		})
 		return s.groups[group.Name]
 	})
+	s.batchers = newBatchers(s.client, of)
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, MovedOut: s.hasMovedOut, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,

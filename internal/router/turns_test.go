@@ -81,7 +81,7 @@ func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 		return fakeShard{
 			write: func() shardapi.Reply { return shardapi.Reply{} },
 			read: func(_ context.Context, q shardclient.Read) shardapi.Reply {
-				if q.Op == shardapi.OpRange && q.Linearizable && !bytes.Contains(q.Body, []byte("health")) {
+				if q.Op != shardapi.OpReadTxn && q.Linearizable && !bytes.Contains(q.Body, []byte("health")) {
 					<-held
 				}
 				return shardapi.Reply{Code: shardapi.Compacted} // which shows that the read got here
@@ -93,7 +93,8 @@ func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 	defer close(held)
 
 	key := []byte("/a")
-	call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}) // it takes the only turn, before the next call is read
+	call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key})
+	call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key, KeysOnly: true}) // it takes the only turn, before the next call is read
 	get := func(serializable bool) []*pb.RequestOp {
 		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, Serializable: serializable}}}}
 	}

@@ -49,14 +49,16 @@ func (g *guard) refuses(request *etcdwire.Request) bool {
 	if len(g.Fences) == 0 || g.Loading {
 		return g.Loading
 	}
-	for _, s := range request.Spans() {
-		for _, f := range g.Fences {
-			if (s.Put || s.Delete || f.Level >= shardapi.NoAccess) && overlaps(s, f.Keys) {
-				return true
-			}
+	return slices.ContainsFunc(request.Spans(), g.refusesSpan)
+}
+
+func (g *guard) refusesSpan(s etcdwire.Span) bool {
+	for _, f := range g.Fences {
+		if (s.Put || s.Delete || f.Level >= shardapi.NoAccess) && overlaps(s, f.Keys) {
+			return true
 		}
 	}
-	return false
+	return g.Loading
 }
 
 func overlaps(s etcdwire.Span, keys shardapi.KeyRange) bool {

@@ -127,7 +127,7 @@ func (l *ledger) rejoins() bool { return l.orphaned || l.claimed != nil }
 func usesKeys(op shardapi.Op) bool {
 	switch op {
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange,
-		shardapi.OpReadTxn, shardapi.OpChanges, shardapi.OpMeasure, shardapi.OpLookUp:
+		shardapi.OpReadTxn, shardapi.OpChanges, shardapi.OpMeasure, shardapi.OpLookUp, shardapi.OpGets:
 		return true
 	default:
 		return isKeyValueWrite(op)

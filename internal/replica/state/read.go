@@ -156,6 +156,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return shardapi.Fenced
 	}
 	switch op {
+	case shardapi.OpGets:
+		return x.readGets(body)
 	case shardapi.OpDirectives:
 		return x.appendDirectives(body)
 	case shardapi.OpFrontier:

@@ -14,6 +14,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
@@ -203,6 +204,10 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		if code == shardapi.AcrossStripes {
 			return c.readRange(ctx, q), nil
 		}
+		return c.readOne(ctx, stripe, code, q)
+	case shardapi.OpGets: // whose keys are all of one stripe
+		keys := codec.NewReader(q.Body)
+		stripe, code := c.stripeOf(shardapi.OpRange, etcdwire.AppendBytes(nil, 1, keys.Bytes()))
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpReadTxn:
 		stripe, code := c.stripeOf(q.Op, q.Body)

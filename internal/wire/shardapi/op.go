@@ -80,6 +80,7 @@ const (
 	OpLeaseFacts                     // LeasePart, of which a home needs only the ID; replies with LeaseFacts
 	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
 	OpLeasesInParts                  // no body; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
+	OpGets                           // keys, each after its length; replies with an answer for each: see etcdwire.AppendGetResponse
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.

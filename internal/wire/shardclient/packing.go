@@ -134,8 +134,11 @@ func packLoad(d *packing.Dictionary, body []byte) *session.Packed {
 
 // dictionariesFor returns those with which the replies to a read may be packed. A small read's are not: the replica unpacks as quickly.
 func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
-	if q.Bulk && q.Op.AnswersWithPage() || q.Op == shardapi.OpChanges || q.Op == shardapi.OpDictionaries {
+	if q.Bulk && q.Op.AnswersWithPage() || q.Op == shardapi.OpChanges || q.Op == shardapi.OpDictionaries || q.PackedWith != nil {
 		held, _ = c.currentDictionaries()
+	}
+	if q.PackedWith != nil {
+		*q.PackedWith = held.set
 	}
 	return held
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -24,6 +25,8 @@ type Read struct {
 	Bulk bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.
 	Cheap bool
+	// PackedWith, if set, lets the reply's values stay packed, and is given their dictionaries.
+	PackedWith *packing.Set
 	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	// Calling recycle is optional, and gives back the reply's body.

@@ -53,14 +53,57 @@ func (v *Version) fetchData() {
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
 func (db *DB) SeekAhead(keys [][]byte) {
-	if len(keys) < 2 || len(db.index.root.children) < 2 {
-		return // nothing to overlap, and perhaps an empty leaf
+	if !db.overlaps(keys) {
+		return
 	}
 	x, cursors := &db.index, db.ahead[:len(keys)]
-	var room [AheadKeys]step
-	steps := room[:len(keys)]
+	var steps [AheadKeys]step
+	db.approach(keys, cursors, steps[:len(keys)], true)
+	for i := range cursors {
+		c := &cursors[i]
+		c.restart(x, keys[i])
+		x.homes.at(c.leaf.home).above = steps[i]
+		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
+		if e := c.entry(); e.live() {
+			db.fetchForUpdate(db.versions.at(e.ref()))
+		}
+	}
+}
+
+// GetEach is Get for up to AheadKeys keys, in one step if it can find them together.
+func (r *Reader) GetEach(keys [][]byte, view View, use func(key []byte, v *Version)) {
+	if !r.proceed() || !r.db.overlaps(keys) {
+		for _, key := range keys {
+			use(key, r.Get(key, view))
+		}
+		return
+	}
+	var cursors [AheadKeys]cursor
+	var steps [AheadKeys]step
+	r.db.approach(keys, cursors[:len(keys)], steps[:len(keys)], false)
 	for i, key := range keys {
-		cursors[i].restart(x, key)
+		c := &cursors[i]
+		if c.place = c.leaf.locate(&r.db.versions, key, c.slot); c.found {
+			r.db.versions.at(c.entry().ref()).fetchData()
+		}
+	}
+	for i, key := range keys {
+		if c := &cursors[i]; c.found {
+			use(key, r.visible(c.entry(), view))
+		} else {
+			r.work += visitCost
+			use(key, nil)
+		}
+	}
+}
+
+// overlaps reports false if there is nothing to overlap, and perhaps an empty leaf.
+func (db *DB) overlaps(keys [][]byte) bool { return len(keys) > 1 && len(db.index.root.children) > 1 }
+
+// approach gives each key's cursor its leaf and the likeliest slot, whose version it fetches. It leaves each step above that leaf.
+func (db *DB) approach(keys [][]byte, cursors []cursor, steps []step, toWrite bool) {
+	x := &db.index
+	for i, key := range keys {
 		steps[i] = step{x.root, x.root.bounds.rank(key)}
 	}
 	for steps[0].child().node != nil {
@@ -77,21 +120,14 @@ func (db *DB) SeekAhead(keys [][]byte) {
 	for i := range cursors {
 		c := &cursors[i]
 		c.slot = c.leaf.candidate(keys[i])
-		fetch(c.leaf.at(c.slot))
-		fetch(c.leaf.at(min(int(c.leaf.n), leafKeys-1))) // which an insertion will use
-		fetch(x.homes.at(c.leaf.home))
+		if fetch(c.leaf.at(c.slot)); toWrite {
+			fetch(c.leaf.at(min(int(c.leaf.n), leafKeys-1))) // which an insertion will use
+			fetch(x.homes.at(c.leaf.home))
+		}
 	}
 	for i := range cursors {
 		c := &cursors[i]
 		db.versions.fetch(c.leaf.at(c.slot).ref())
-	}
-	for i := range cursors {
-		c := &cursors[i]
-		x.homes.at(c.leaf.home).above = steps[i]
-		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
-		if e := c.entry(); e.live() {
-			db.fetchForUpdate(db.versions.at(e.ref()))
-		}
 	}
 }
 

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/gets"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A get is a client's linearizable read of one key, on its way in a batch. Like a write, it has no goroutine and is recycled.
+type get struct {
+	claim  claim
+	call   *rpc.Call
+	header [headerBytes]byte
+	parts  [2][]byte
+}
+
+var getPool = sync.Pool{New: func() any { return new(get) }}
+
+// newBatchers returns one for each stripe of a shard, or one for a shard that has none.
+func newBatchers(source gets.Source, of *topology.Shard) []*gets.Batcher {
+	batchers, turns := make([]*gets.Batcher, max(len(of.Stripes), 1)), maxBatchedGets
+	if of.Class.Policy().RationsWork {
+		turns = rationedGets
+	}
+	for i := range batchers {
+		batchers[i] = gets.NewBatcher(source, turns/min(len(batchers), mostTurnShares))
+	}
+	return batchers
+}
+
+func startGet(call *rpc.Call, c claim) {
+	g, stripe := getPool.Get().(*get), 0
+	g.claim, g.call = c, call
+	if stripes := len(c.shard.batchers); stripes > 1 {
+		stripe = topology.StripeOf(c.key, stripes)
+	}
+	c.shard.batchers[stripe].Submit(c.ticket, g)
+}
+
+// Key is the one that is read.
+func (g *get) Key() []byte { return g.claim.key }
+
+// Canceled reports whether the client has given up.
+func (g *get) Canceled() bool { return g.call.Canceled() }
+
+// Found answers the client.
+func (g *get) Found(revision int64, response []byte) {
+	g.claim.count(shardapi.OK)
+	g.parts = [2][]byte{g.claim.shard.appendHeader(g.header[:0], revision), response}
+	g.call.Reply(g.parts[:]...)
+	g.recycle()
+}
+
+// Failed answers the client, unless the key is to be read by itself.
+func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
+	if code == shardapi.Underpriced {
+		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key}}).serveOnePage(g.call)
+	} else {
+		g.claim.fail(g.call, outcome{code, retryAfter})
+	}
+	g.recycle()
+}
+
+func (g *get) recycle() {
+	g.call, g.claim.key, g.parts[1] = nil, nil, nil
+	getPool.Put(g)
+}

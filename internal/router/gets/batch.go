@@ -1,0 +1,63 @@
+package gets
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
+)
+
+// mostWait ends a batch whose leader neither answers nor steps down. Its callers' deadlines do not.
+const mostWait = 2 * shardapi.ResendWithin
+
+// A batch is gets that share a read, and the memory for that.
+type batch struct {
+	gets           []Get
+	keys, response []byte
+	dictionaries   packing.Set
+}
+
+var batches = sync.Pool{New: func() any { return new(batch) }}
+
+func (b *batch) recycle() {
+	clear(b.gets)
+	b.gets, b.dictionaries = b.gets[:0], nil
+	batches.Put(b)
+}
+
+// serve returns once it has answered every get.
+func (b *batch) serve(source Source) {
+	b.keys = b.keys[:0]
+	b.gets = slices.DeleteFunc(b.gets, func(get Get) bool {
+		if get.Canceled() {
+			get.Failed(shardapi.Unknown, 0)
+			return true
+		}
+		b.keys = codec.AppendBytes(b.keys, get.Key())
+		return false
+	})
+	if len(b.gets) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), mostWait)
+	defer cancel()
+	reply, buffer := source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
+	defer buffer.Recycle()
+	answers := codec.NewReader(reply.Body)
+	for _, get := range b.gets {
+		code := reply.Code
+		if code == shardapi.OK {
+			b.response, code = etcdwire.AppendGetResponse(b.response[:0], &answers, get.Key(), b.dictionaries)
+		}
+		if code == shardapi.OK {
+			get.Found(reply.Revision, b.response)
+		} else {
+			get.Failed(code, reply.RetryAfter)
+		}
+	}
+}
