@@ -106,6 +106,8 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
+	p.Admin.HandleFunc("POST /moment", p.withCore((*core).serveMoment))
+	p.Admin.HandleFunc("POST /history", p.withCore((*core).serveHistory))
 	p.Admin.HandleFunc("GET /forgotten-deletes", p.withCore(func(c *core, w http.ResponseWriter, _ *http.Request) error {
 		return json.NewEncoder(w).Encode(c.store.Load().ForgottenDeletes())
 	}))

@@ -69,19 +69,15 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fmt.Errorf("revision: %w", err)
 	}
-	if r.FormValue("history") != strconv.FormatUint(c.status().History, 10) {
-		return errors.New("this replica holds data from another restore or recovery than its leader")
+	history, err := strconv.ParseUint(r.FormValue("history"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	if err := c.awaitMark(r.Context(), Mark{history, since, revision}, stateWithin); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	for ; ; time.Sleep(tickEvery) {
-		if ctx.Err() != nil || !c.readable.Load() {
-			return errors.New("this replica is behind")
-		}
-		if s := c.status(); s.Applied >= since && s.Revision >= revision {
-			break
-		}
-	}
 	snapshot, err := c.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
 	if err != nil {
 		return errors.New("this replica is applying nothing")
@@ -108,6 +104,22 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil
+}
+
+// awaitMark fails unless the replica soon has all up to a mark, and may serve it.
+func (c *core) awaitMark(ctx context.Context, m Mark, within time.Duration) error {
+	const lookEvery = 5 * time.Millisecond
+	for deadline := time.Now().Add(within); ctx.Err() == nil && c.readable.Load() && time.Now().Before(deadline); time.Sleep(lookEvery) {
+		switch s := c.status(); {
+		case s.History != m.History:
+			return errors.New("this replica holds data from another restore or recovery than its leader")
+		case c.comparer.suspended():
+			return errSuspended
+		case s.Applied >= m.Index && s.Revision >= m.Revision:
+			return nil
+		}
+	}
+	return errors.New("this replica is behind")
 }
 
 // keepWaiting returns a function that sends a space each second, ahead of the summary, so that the caller does not take the replica for dead.

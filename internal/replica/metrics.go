@@ -13,6 +13,7 @@ type metrics struct {
 	sync, commit prometheus.Histogram
 	changesSent  prometheus.Counter
 	relayed      prometheus.Counter
+	archived     prometheus.Gauge
 }
 
 func (p *process) registerMetrics(diskRate func() int64) metrics {
@@ -61,6 +62,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	}
 	gauge("link_sent_bytes_per_second", "What this machine sends, for all its processes. Feeds move to where it is least.", func() int64 { return p.link.sentPerSecond(p.now()) })
 	return metrics{
+		archived:    factory.NewGauge(prometheus.GaugeOpts{Name: "archived_timestamp_seconds", Help: "The latest time to which a continuous backup has told this replica that it can restore the shard, or 0."}),
 		changesSent: factory.NewCounter(prometheus.CounterOpts{Name: "changes_sent_bytes_total", Help: "Changes sent to routers for their watches."}),
 		relayed:     factory.NewCounter(prometheus.CounterOpts{Name: "relayed_entries_total", Help: "Entries that this leader had one follower pass on to another."}),
 		sync:        histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),

@@ -57,7 +57,7 @@ type Shard struct {
 	SHA256 string `json:"sha256"`
 }
 
-func (s Shard) file(dir string) string { return filepath.Join(dir, filepath.Base(s.Name)+".state") }
+func (s Shard) file() string { return filepath.Base(s.Name) + ".state" }
 
 func readManifest(dir string) (Manifest, error) {
 	var m Manifest

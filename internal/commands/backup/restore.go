@@ -35,29 +35,41 @@ func Verify(ctx context.Context, dir string, progress io.Writer) error {
 			return err
 		}
 		began := time.Now()
-		if err := shard.read(dir, shard.load); err != nil {
+		store, err := shard.Load(dir, openFile)
+		if err != nil {
 			return err
 		}
+		store.Close()
 		shard.report(progress, "verified", began)
 	}
 	return manifest.checkWhole(dir)
 }
 
-func (s Shard) load(r io.Reader) error {
-	store, err := state.Restore(r)
-	if err != nil {
+// An Opener opens the file at a path, and names that in any error.
+type Opener func(path string) (io.ReadCloser, error)
+
+func openFile(path string) (io.ReadCloser, error) { return os.Open(path) }
+
+// Load returns the shard's state, if that is as the manifest says. The caller closes it.
+func (s Shard) Load(dir string, open Opener) (store *state.Store, err error) {
+	err = s.readBy(open, dir, func(r io.Reader) (err error) {
+		if store, err = state.Restore(r); err == nil && replica.Summarize(store.Stats()) != s.StateSummary {
+			err = fmt.Errorf("it holds %+v, and the manifest says %+v", replica.Summarize(store.Stats()), s.StateSummary)
+		}
 		return err
+	})
+	if err != nil && store != nil {
+		store.Close()
 	}
-	defer store.Close()
-	if got := replica.Summarize(store.Stats()); got != s.StateSummary {
-		return fmt.Errorf("it holds %+v, and the manifest says %+v", got, s.StateSummary)
-	}
-	return nil
+	return store, err
 }
 
 // read lends use the shard's state, and then checks the file against the manifest.
-func (s Shard) read(dir string, use func(io.Reader) error) error {
-	file, err := os.Open(s.file(dir))
+func (s Shard) read(dir string, use func(io.Reader) error) error { return s.readBy(openFile, dir, use) }
+
+func (s Shard) readBy(open Opener, dir string, use func(io.Reader) error) error {
+	name := filepath.Join(dir, s.file())
+	file, err := open(name)
 	if err != nil {
 		return err
 	}
@@ -65,13 +77,13 @@ func (s Shard) read(dir string, use func(io.Reader) error) error {
 	hash := sha256.New()
 	hashed := io.TeeReader(file, hash)
 	if err := use(s2.NewReader(hashed)); err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
+		return fmt.Errorf("%s: %w", name, err)
 	}
 	if _, err := io.Copy(io.Discard, hashed); err != nil {
 		return err
 	}
 	if hex.EncodeToString(hash.Sum(nil)) != s.SHA256 {
-		return fmt.Errorf("%s is damaged: its checksum is not the manifest's", file.Name())
+		return fmt.Errorf("%s is damaged: its checksum is not the manifest's", name)
 	}
 	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
-	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/state"
 )
 
@@ -19,12 +18,12 @@ import (
 // ordering group's revision. A restore reads them all at that revision, so they can be dealt out to any number of stripes.
 
 // takeStripes saves all at once, before any has let go of that history.
-func takeStripes(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) ([]Shard, error) {
+func takeStripes(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, save Saver) ([]Shard, error) {
 	saved := make([]Shard, len(shard.Stripes))
 	taking, ctx := errgroup.WithContext(ctx)
 	for i, stripe := range shard.Stripes {
 		taking.Go(func() (err error) {
-			saved[i], err = takeShard(ctx, client, stripe, revision, files, dir)
+			saved[i], err = takeShard(ctx, client, stripe, revision, save)
 			return err
 		})
 	}

@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,26 +27,15 @@ const stepBytes = 256 << 10
 
 // Take writes a backup of the cluster into dir, through files, and reports each
 // step to progress. It holds every write that was acknowledged before it began.
-// An unfinished backup in dir is replaced; a finished one is an error.
 // If some shards cannot be saved, it finishes a backup of the others, and then fails.
 func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir string, progress io.Writer) error {
-	if err := files.MakeDir(dir); err != nil {
+	draft, err := Begin(files, dir)
+	if err != nil {
 		return err
 	}
-	lock, err := files.Lock(dir)
-	if errors.Is(err, disk.ErrLocked) {
-		return fmt.Errorf("%s is in use, as by another backup: name a new directory", dir)
-	} else if err != nil {
-		return err
-	}
-	defer func() { _ = lock.Close() }()
-	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
-		return fmt.Errorf("%s holds a backup already: name a new directory", dir)
-	}
-	if err := checkOnlyOurs(files, dir); err != nil {
-		return err
-	}
-	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
+	defer func() { _ = draft.Close() }()
+	manifest := &draft.Manifest
+	manifest.Taken = time.Now().UTC().Truncate(time.Second)
 	if client, err = manifest.checkShards(ctx, client.AsRunning(ctx)); err != nil {
 		return err
 	}
@@ -59,7 +46,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 		began := time.Now()
 		var groups []Shard
 		client, err = followingMoves(ctx, client, func(client *adminapi.Client) (err error) {
-			groups, err = takeGroups(ctx, client, client.Cluster.Shard(shard.Name), files, dir)
+			groups, err = TakeGroups(ctx, client, client.Cluster.Shard(shard.Name), draft.save)
 			return err
 		})
 		if err != nil && ctx.Err() != nil {
@@ -79,19 +66,11 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if len(manifest.Shards) == 0 {
 		return manifest.checkWhole(dir)
 	}
-	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()
+	setting, err := SettingOf(ctx, client)
 	if err != nil {
 		return err
 	}
-	manifest.Removals = client.Removals(ctx)
-	listing, err := json.MarshalIndent(manifest, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := save(files, filepath.Join(dir, clusterFile), writing(layout)); err != nil {
-		return err
-	}
-	return cmp.Or(save(files, filepath.Join(dir, manifestFile), writing(listing)), manifest.checkWhole(dir))
+	return cmp.Or(draft.Finish(setting), manifest.checkWhole(dir))
 }
 
 // followingMoves repeats a step that failed, by the machines' file, if replicas have moved and all else is as it was. It returns the client that it used last.
@@ -109,13 +88,16 @@ func followingMoves(ctx context.Context, client *adminapi.Client, step func(*adm
 	return client, err
 }
 
-// takeGroups saves a shard, and then any stripes that it has.
-func takeGroups(ctx context.Context, client *adminapi.Client, shard *topology.Shard, files disk.FS, dir string) ([]Shard, error) {
-	saved, err := takeShard(ctx, client, shard, 0, files, dir)
+// A Saver makes a file durable under its name, whole or not at all.
+type Saver func(name string, write func(io.Writer) error) error
+
+// TakeGroups saves a shard, and then any stripes that it has.
+func TakeGroups(ctx context.Context, client *adminapi.Client, shard *topology.Shard, save Saver) ([]Shard, error) {
+	saved, err := takeShard(ctx, client, shard, 0, save)
 	if err != nil {
 		return nil, err
 	}
-	stripes, err := takeStripes(ctx, client, shard, saved.Revision, files, dir)
+	stripes, err := takeStripes(ctx, client, shard, saved.Revision, save)
 	return append([]Shard{saved}, stripes...), err
 }
 
@@ -124,20 +106,8 @@ func homesLast(c *topology.Cluster) []*topology.Shard {
 	return slices.SortedStableFunc(slices.Values(c.Served()), func(a, b *topology.Shard) int { return len(c.Homes(b)) - len(c.Homes(a)) })
 }
 
-// checkOnlyOurs keeps a backup from replacing a cluster file, or anything else, that it did not write.
-func checkOnlyOurs(files disk.FS, dir string) error {
-	names, err := files.List(dir)
-	isState := func(name string) bool { return filepath.Ext(name) == ".state" }
-	for _, name := range names {
-		if !isState(name) && filepath.Ext(name) != unfinished && (name != clusterFile || !slices.ContainsFunc(names, isState)) {
-			return fmt.Errorf("%s holds other files, such as %q: name a new directory", dir, name)
-		}
-	}
-	return err
-}
-
 // takeShard copies from a follower if it can, to spare the leader. Unless revision is 0, the copy can be read at it.
-func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) (Shard, error) {
+func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, save Saver) (Shard, error) {
 	leader, mark, err := repair.AcknowledgedIndex(ctx, client, shard)
 	if err != nil {
 		return Shard{}, err
@@ -147,7 +117,7 @@ func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
 	for _, source := range sources {
-		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
+		err := save(saved.file(), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
 		if err == nil || ctx.Err() != nil {
 			return saved, err
 		}
@@ -195,28 +165,6 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 	}
 	s.SHA256 = hex.EncodeToString(hash.Sum(nil))
 	return nil
-}
-
-const unfinished = ".partial"
-
-// save makes a file durable under its name, whole or not at all.
-func save(files disk.FS, name string, write func(io.Writer) error) error {
-	file, err := files.Create(name+unfinished, disk.Background)
-	if err != nil {
-		return err
-	}
-	buffered := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), stepBytes)
-	if err := errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, files.Remove(name+unfinished))
-	}
-	return errors.Join(files.Rename(name+unfinished, name), files.SyncDir(filepath.Dir(name)))
-}
-
-func writing(content []byte) func(io.Writer) error {
-	return func(w io.Writer) error {
-		_, err := w.Write(content)
-		return err
-	}
 }
 
 func owns(shard *topology.Shard) string {

@@ -253,6 +253,7 @@ func appendVersion(b []byte, v *mvcc.Version, rank int64, value []byte, packed b
 type blockWriter struct {
 	w       io.Writer
 	block   []byte // begins with room for its length
+	singly  bool   // each record is a block
 	written int64
 	err     error
 }
@@ -266,7 +267,7 @@ func (out *blockWriter) record(kind byte, fields ...int64) {
 }
 
 func (out *blockWriter) flushIfFull() {
-	if len(out.block) >= blockBytes {
+	if out.singly || len(out.block) >= blockBytes {
 		out.flush()
 	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -64,15 +63,8 @@ func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
 	reply := c.Read(ctx, Read{Op: shardapi.OpDictionaries, Bulk: true, MinRevision: revision})
-	var set packing.Set
-	for r := codec.NewReader(reply.Body); reply.Code == shardapi.OK && r.Len() > 0; {
-		if d, stored := old.set.Find(packing.ID(r.Uint())), r.Bytes(); d != nil {
-			set = append(set, d)
-		} else if d, err := packing.Parse(stored); err == nil {
-			set = append(set, d)
-		}
-	}
 	if reply.Code == shardapi.OK {
+		set := shardapi.ParseDictionaries(reply.Body, old.set)
 		c.dictionaries.held.Store(&heldDictionaries{set, set.IDs()})
 	}
 	time.AfterFunc(fetchAgainAfter, func() { c.dictionaries.fetching.Store(false) })
