@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"example.com/keyspace.git/internal/wire/quick"
 	"example.com/keyspace.git/internal/wire/tlsio"
 )
 
@@ -59,6 +60,9 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
+	}
+	if q := quick.New(socket); q != nil {
+		socket = q
 	}
 	scheme, conn := "http", socket
 	if config != nil {

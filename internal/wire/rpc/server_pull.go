@@ -60,8 +60,7 @@ func (s *Stream) Claim() (claimed bool) {
 	s.t.mu.Lock()
 	defer s.t.unlock()
 	s.wakeLocked()
-	claimed, s.t.writing = !s.t.writing, true
-	return claimed
+	return s.t.claimLocked()
 }
 
 // Serve gives a claimed connection's streams their turns, and writes it. It never waits for the

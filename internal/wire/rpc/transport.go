@@ -87,6 +87,8 @@ type transport struct {
 	draining, closing bool
 	// due lists the streams whose callbacks the holder of mu must run.
 	due, lastDue *stream
+	// afterRead is what the reader must do once it is no longer corked.
+	afterRead []func()
 
 	out      *frameBuffer // nil if empty
 	outTaken sync.Cond

@@ -83,6 +83,7 @@ type Writer struct {
 // Ended is a write's outcome.
 type Ended struct {
 	Caller Caller
+	Line   presence.Line // its caller's, or nil
 	Reply  shardapi.Reply
 }
 
@@ -131,6 +132,30 @@ func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Du
 
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
+	w.SubmitAll([]Submission{{write, packed}}, now)
+}
+
+// A Submission is what Submit takes.
+type Submission struct {
+	Write  *Write
+	Packed *Packed
+}
+
+// SubmitAll starts writes that have arrived together, and that leave together as far as the credit allows.
+func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
+	for _, s := range batch {
+		w.begin(s.Write, s.Packed, now)
+	}
+	parts := flushParts
+	if w.options.ToStripe {
+		parts = stripeFlushParts
+	}
+	if w.urgent || w.unflushed*parts >= w.outstanding {
+		w.flush(now)
+	}
+}
+
+func (w *Writer) begin(write *Write, packed *Packed, now time.Duration) {
 	p := progress{tie: write.Caller.Tie(), packed: packed}
 	wait := MaxWait
 	if !write.Began.IsZero() {
@@ -164,13 +189,7 @@ func (w *Writer) enqueue(write *Write, now time.Duration) {
 		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 		return
 	}
-	parts := flushParts
-	if w.options.ToStripe {
-		parts = stripeFlushParts
-	}
-	if w.fill(now); w.urgent || w.unflushed*parts >= w.outstanding {
-		w.flush(now)
-	}
+	w.fill(now)
 }
 
 // Follow notes the current leader, or that there is none, and moves unanswered writes to a new one.
@@ -422,7 +441,7 @@ func (w *Writer) end(write *Write, reply shardapi.Reply) {
 	w.clients.removeUnsent(&write.progress)
 	write.progress.packed.Recycle()
 	write.progress.packed = nil
-	w.ended = append(w.ended, Ended{write.Caller, reply})
+	w.ended = append(w.ended, Ended{write.Caller, write.progress.tie.Line, reply})
 }
 
 // shed ends a write that has waited too long in the queue.

@@ -24,8 +24,6 @@ const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
 
-	maxAnswersAtOnce = 512
-
 	busyTick = 5 * time.Millisecond
 	idleTick = 100 * time.Millisecond
 )
@@ -88,6 +86,7 @@ func New(o Options) *Client {
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, member: r})
 	}
+	c.inbox.empty = c.emptyInbox
 	c.rest.over = make(chan struct{}, 1)
 	c.rest.resting.Store(o.RestAfter > 0)
 	c.running.Go(c.run)
@@ -204,9 +203,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 		r.contact, r.dialedAt = contact{}, now
 		c.chooseRoutesLocked(now)
 	})
-	// Answers that came together take the lock once. In a flood, new writes would
-	// otherwise win it most of the time, and the credit would stay used up.
-	var answers []shardapi.WriteAnswer
+	answers := answerBatch{client: c, from: r, conn: conn}
 	var pieces []byte
 	for {
 		kind, payload, err := conn.Receive()
@@ -219,7 +216,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			answers = c.takeAnswers(r, conn, answers)
+			answers.handOver()
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)
 				r.contact.attendance.countResent(conn.Resent(), now)
@@ -231,7 +228,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			answers = c.takeAnswers(r, conn, answers)
+			answers.handOver()
 			c.update(func(now time.Duration) {
 				r.contact.hearPresent(present.Slack, now)
 				r.contact.attendance.countResent(conn.Resent(), now)
@@ -241,7 +238,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			answers = c.takeAnswers(r, conn, answers)
+			answers.handOver()
 			c.update(func(now time.Duration) {
 				c.writer.Granted(conn, grant)
 				c.writer.Pump(now)
@@ -251,7 +248,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			answers = c.takeAnswers(r, conn, answers)
+			answers.handOver()
 			c.update(func(now time.Duration) {
 				c.writer.Recalled(conn, stamp, now)
 				c.tickSoonLocked()
@@ -262,7 +259,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				return
 			}
 			pieces = append(pieces, piece.Body...)
-			answers = c.takeAnswers(r, conn, answers)
+			answers.handOver()
 			c.update(func(now time.Duration) {
 				r.contact.hearAnswer(now)
 				c.writer.Arriving(piece.Seq)
@@ -276,25 +273,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if kind == shardapi.FrameLastPiece {
 				answer.Reply.Body, pieces = append(pieces, answer.Reply.Body...), nil
 			}
-			if answers = append(answers, answer); !conn.More() || len(answers) == maxAnswersAtOnce {
-				answers = c.takeAnswers(r, conn, answers)
-			}
+			answers.add(answer)
 		}
 	}
-}
-
-// takeAnswers hands answers to the writer, and returns the emptied slice.
-func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.WriteAnswer) []shardapi.WriteAnswer {
-	if len(answers) > 0 {
-		c.update(func(now time.Duration) {
-			r.contact.hearAnswer(now)
-			for _, answer := range answers {
-				c.writer.Answered(conn, answer, now)
-			}
-			c.writer.Pump(now)
-			c.tickSoonLocked()
-		})
-	}
-	clear(answers)
-	return answers[:0]
 }

@@ -2,41 +2,52 @@ package shardclient
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/session"
 )
 
 // fullInbox writes still fit a core's cache. Without a bound, one long wait makes a batch that causes a longer one.
 const fullInbox = 256
 
-// An inbox gathers the writes that arrive while the Client's lock is taken. A goroutine that sleeps on that lock
-// loses the time of dozens of requests, so connections' readers leave the waiting to another.
+// An inbox gathers the writes of one read from a client, and those that arrive while the Client's lock is taken. A goroutine
+// that sleeps on that lock loses the time of dozens of requests, so connections' readers leave the waiting to another.
 type inbox struct {
 	mu      sync.Mutex
-	waiting []submission
-	spare   []submission // guarded by the Client's lock
-}
+	waiting []session.Submission
+	line    presence.Line // of the last of those
 
-type submission struct {
-	write  *session.Write
-	packed *session.Packed
+	spare   []session.Submission // guarded by the Client's lock
+	awaited atomic.Bool          // a goroutine waits for that lock, and has yet to take what is waiting
+	empty   func()               // the Client's emptyInbox, bound once
 }
 
 // post gets a write to the writer. It waits only if the inbox is full.
-func (c *Client) post(s submission) {
-	c.inbox.mu.Lock()
-	c.inbox.waiting = append(c.inbox.waiting, s)
-	waiting := len(c.inbox.waiting)
-	c.inbox.mu.Unlock()
+func (c *Client) post(s session.Submission) {
+	in, tie := &c.inbox, s.Write.Caller.Tie() // once in the inbox, the write may end at any time
+	in.mu.Lock()
+	in.waiting = append(in.waiting, s)
+	waiting, sameLine := len(in.waiting), tie.Line == in.line
+	in.line = tie.Line
+	in.mu.Unlock()
 	switch {
 	case waiting >= fullInbox:
 		c.update(c.emptyInboxLocked)
-	case waiting > 1: // it goes with the first
-	case c.mu.TryLock():
+	case waiting == 1 || !sameLine: // no write waits for the end of another client's read
+		tie.AfterRead(in.empty)
+	}
+}
+
+func (c *Client) emptyInbox() {
+	if c.mu.TryLock() {
 		c.updateAndUnlock(c.emptyInboxLocked)
-	default:
-		go c.update(c.emptyInboxLocked)
+	} else if !c.inbox.awaited.Swap(true) {
+		go c.update(func(now time.Duration) {
+			c.inbox.awaited.Store(false)
+			c.emptyInboxLocked(now)
+		})
 	}
 }
 
@@ -47,9 +58,7 @@ func (c *Client) emptyInboxLocked(now time.Duration) {
 	in.waiting, in.spare = in.spare[:0], taken
 	in.mu.Unlock()
 	c.useLocked(now)
-	for _, s := range taken {
-		c.writer.Submit(s.write, s.packed, now)
-	}
+	c.writer.SubmitAll(taken, now)
 	clear(taken)
 	c.tickSoonLocked()
 }

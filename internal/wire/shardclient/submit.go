@@ -16,7 +16,7 @@ func (c *Client) Submit(w *session.Write) {
 	if retryAfter, barred := c.writer.Bars(w.Ticket, c.now()); barred {
 		w.Caller.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 	} else {
-		c.post(submission{w, c.pack(w)})
+		c.post(session.Submission{Write: w, Packed: c.pack(w)})
 	}
 }
 

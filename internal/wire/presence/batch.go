@@ -1,0 +1,54 @@
+package presence
+
+import "time"
+
+// serveFor bounds the time for which one goroutine writes to connections in turn. Each of the rest then gets its own.
+const serveFor = 500 * time.Microsecond
+
+// A Batcher is a Line whose calls arrive, and may be answered, many at a time.
+type Batcher interface {
+	// AfterRead reports false unless the calls of one read are being handed out. It then has then called after the last.
+	AfterRead(then func()) bool
+	// Claim makes the caller the connection's writer, unless it has one. If it reports true, output waits for Serve.
+	Claim() bool
+	// Serve writes what has gathered. It never waits for the client, and leaves to another goroutine what is not begun by the deadline.
+	Serve(deadline time.Time)
+}
+
+// AfterRead calls then once the calls that arrived with this one have been handed out, which may be at once. then must not block.
+func (t Tie) AfterRead(then func()) {
+	if b, ok := t.Line.(Batcher); !ok || !b.AfterRead(then) {
+		then()
+	}
+}
+
+// Replies gathers the answers that one goroutine gives to many calls, so that each connection
+// is written once, and by that goroutine. Waking another thread costs more than the write.
+type Replies struct {
+	last    Line
+	claimed []Batcher
+}
+
+// Hold comes before a call on that line is answered. Send must follow, with nothing that blocks in between.
+func (r *Replies) Hold(line Line) {
+	if line == r.last {
+		return
+	}
+	r.last = line
+	if b, ok := line.(Batcher); ok && b.Claim() {
+		r.claimed = append(r.claimed, b)
+	}
+}
+
+// Send writes the answers, and leaves r ready for more. The caller must hold no lock, since watches get their turns too.
+func (r *Replies) Send() {
+	if r.last = nil; len(r.claimed) == 0 {
+		return
+	}
+	deadline := time.Now().Add(serveFor)
+	for _, b := range r.claimed {
+		b.Serve(deadline)
+	}
+	clear(r.claimed)
+	r.claimed = r.claimed[:0]
+}
