@@ -2,7 +2,6 @@ package quota
 
 import (
 	"encoding/binary"
-	"maps"
 	"sync"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	regularMemory = 5 * time.Minute
 	// By learnedAfter most nodes have renewed through each router.
 	learnedAfter = 2 * time.Minute
-	// maxRegulars bounds the regular keys, and with leastInterval what they can ask of a shard together.
-	maxRegulars = 1 << 17
 )
 
 // Renewals tells the swaps that keep nodes alive from a flood that looks the same. It is safe for concurrent use.
@@ -29,14 +26,15 @@ type Renewals struct {
 
 	mu            sync.Mutex
 	seen          map[uint64]struct{}
-	regulars      map[uint64]time.Duration // when each last asked
-	changed       bool                     // a key has become a regular since the last Save
-	second, swept time.Duration            // when those two last forgot any
+	regulars      regulars
+	saved         []byte        // as Save last returned it
+	changed       bool          // a key has become a regular since the last Save
+	second, swept time.Duration // when those two last forgot any
 }
 
 // NewRenewals returns a Renewals that knows no key.
 func NewRenewals(now time.Time) *Renewals {
-	return &Renewals{epoch: now, seen: map[uint64]struct{}{}, regulars: map[uint64]time.Duration{}}
+	return &Renewals{epoch: now, seen: map[uint64]struct{}{}, regulars: regulars{places: map[uint64]int32{}}}
 }
 
 // Ask notes a swap of a key. It reports whether that is the key's first in the present second, and, if the key is a regular, how long ago it last asked.
@@ -48,11 +46,10 @@ func (r *Renewals) Ask(now time.Time, key []byte) (due bool, interval time.Durat
 	before := len(r.seen)
 	r.seen[hash] = struct{}{}
 	due = len(r.seen) > before
-	last, known := r.regulars[hash]
-	if known && at-last >= leastInterval {
-		r.regulars[hash], interval = at, at-last
-	} else if known && due { // a kubelet that fails tries again at once, and keeps its place
-		delete(r.regulars, hash)
+	if known := r.regulars.find(hash); known != nil && at-known.asked >= leastInterval {
+		known.asked, interval = at, at-known.asked
+	} else if known != nil && due { // a kubelet that fails tries again at once, and keeps its place
+		r.regulars.remove(hash)
 	}
 	return due, interval
 }
@@ -62,31 +59,28 @@ func (r *Renewals) Succeeded(asked time.Time, key []byte) {
 	hash := xxhash.Sum64(key)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.regulars) < maxRegulars {
-		r.regulars[hash], r.changed = asked.Sub(r.epoch), true
+	if r.regulars.add(regular{hash, asked.Sub(r.epoch)}) {
+		r.changed = true
 	}
 }
 
-// Save returns the regular keys in a form that Load takes, if any has joined them since the last call.
+// Save returns the regular keys in a form that Load takes, if any has joined them since the last call. They are valid until the next.
 func (r *Renewals) Save() (saved []byte, changed bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.changed {
 		return nil, false
 	}
-	r.changed, saved = false, make([]byte, 0, 8*len(r.regulars))
-	for hash := range r.regulars {
-		saved = binary.LittleEndian.AppendUint64(saved, hash)
-	}
-	return saved, true
+	r.changed, r.saved = false, r.regulars.appendHashes(r.saved[:0])
+	return r.saved, true
 }
 
 // Load takes the saved keys for regulars whose next renewal is due.
 func (r *Renewals) Load(saved []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for ; len(saved) >= 8 && len(r.regulars) < maxRegulars; saved = saved[8:] {
-		r.regulars[binary.LittleEndian.Uint64(saved)] = -2 * leastInterval
+	for ; len(saved) >= 8; saved = saved[8:] {
+		r.regulars.add(regular{binary.LittleEndian.Uint64(saved), -2 * leastInterval})
 	}
 }
 
@@ -100,6 +94,6 @@ func (r *Renewals) forgetLocked(now time.Duration) {
 	}
 	if now-r.swept >= regularMemory/4 {
 		r.swept = now
-		maps.DeleteFunc(r.regulars, func(_ uint64, last time.Duration) bool { return now-last > regularMemory })
+		r.regulars.removeSilentSince(now - regularMemory)
 	}
 }

@@ -58,8 +58,23 @@ func TestNodesStayRegularsBesideAFlood(t *testing.T) {
 				regulars++
 			}
 		}
-		if regulars > flood.mostRegular*(seconds-10) || len(r.regulars) > maxRegulars {
-			t.Errorf("%s: %d of the flood's swaps were a regular's, and there are %d regulars", name, regulars, len(r.regulars))
+		if regulars > flood.mostRegular*(seconds-10) || len(r.regulars.list) > maxRegulars {
+			t.Errorf("%s: %d of the flood's swaps were a regular's, and there are %d regulars", name, regulars, len(r.regulars.list))
+		}
+	}
+}
+
+func TestAllNodesOfTheLargestClusterStayRegularsBesideAFlood(t *testing.T) {
+	const nodes = 256_000
+	start := time.Now()
+	r := NewRenewals(start)
+	for i := range 3 * nodes {
+		now, round := start.Add(time.Duration(i)*10*time.Second/nodes), i/nodes
+		if renew(r, now, fmt.Append(nil, "node", i%nodes), true) != (round > 0) {
+			t.Fatalf("the standing of node %d is wrong in round %d", i%nodes, round)
+		}
+		if round > 0 {
+			renew(r, now, fmt.Append(nil, i%100_000), true) // hasty, so they keep coming and going
 		}
 	}
 }
