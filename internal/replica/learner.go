@@ -6,6 +6,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 const (
@@ -68,6 +69,7 @@ func (c *core) learnLoop() {
 }
 
 func (c *core) learn(sampleBytes int) {
+	threads.Widen()
 	store := c.store.Load()
 	held := store.Dictionaries()
 	if d := betterDictionary(store.Sample(sampleBytes), held.Find(store.Stats().Dictionary), len(held)); d != nil {

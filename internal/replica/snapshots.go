@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 const (
@@ -51,6 +52,7 @@ type snapshotOrder struct {
 
 // takeSnapshot asks the applier for the state as it is after the next entry, or the next of the nudges, which may be nil. The caller closes it.
 func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot, nudges <-chan time.Time) (takenSnapshot, error) {
+	threads.Widen()
 	taken := make(chan takenSnapshot, 1)
 	for {
 		select {

@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 const (
@@ -53,6 +54,7 @@ func (s *sweeper) beginLoop() {
 }
 
 func (s *sweeper) begin(store *state.Store) error {
+	threads.Widen()
 	before := store.Stats()
 	trimmed, err := state.TrimNewest(store, s.ctx.Err)
 	if err != nil {
@@ -88,6 +90,7 @@ func (s *sweeper) finishLoop() {
 var errSlowSweep = errors.New("the history that is kept for this one has outgrown the replica's memory")
 
 func (s *sweeper) finish(sweep *state.Sweep) error {
+	threads.Widen()
 	began := s.store.Load().Stats()
 	if err := sweep.Read(func() error {
 		if s.pinsTooMuch(began) {

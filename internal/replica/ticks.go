@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"syscall"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 const (
@@ -55,9 +55,7 @@ func (m *metronome) ring(n *consensus.Node, now time.Duration) {
 
 // waited returns how late the tick is, unless the process has been busy: its own load would follow it to any machine.
 func (m *metronome) waited(now time.Duration) time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
-	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	used := threads.CPUTime()
 	busy := 2*(used-m.usedThen) > now-m.rangAt
 	if m.rangAt, m.usedThen = now, used; busy {
 		return 0

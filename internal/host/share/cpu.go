@@ -1,11 +1,12 @@
 package share
 
 import (
-	"os"
+	"context"
 	"runtime"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 // crowdedNice is a bulk process's on a crowded machine. Ten at the usual niceness outweigh a critical one.
@@ -29,13 +30,10 @@ func anythingToProtect(processes []topology.Process) bool {
 	return slices.ContainsFunc(processes, func(m topology.Process) bool { return m.Kind == topology.ReplicaKind })
 }
 
-// TakeCores applies a class's limit to the calling process. A machine runs
-// many processes, and each would otherwise spin and collect on every core. A
-// GOMAXPROCS in the environment wins.
-func TakeCores(class topology.Class) {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), class.Policy().MaxProcs)))
-	}
+// TakeCores has the calling process use the cores that its load needs, up to a class's limit. A machine runs
+// many processes, and each would otherwise spin and collect on every core.
+func TakeCores(ctx context.Context, class topology.Class) {
+	threads.Govern(ctx, max(2, min(threads.Most(), class.Policy().MaxProcs)))
 }
 
 // A Priority is how far the calling process has stepped back.
