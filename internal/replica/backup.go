@@ -46,7 +46,7 @@ func (m Mark) Query() string {
 // serveIndex answers with a Mark that covers every acknowledged write. Only a leader that a majority confirms can.
 func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 	confirmed := make(chan bool, 1)
-	c.readAfterWrites(func(ok bool) { confirmed <- ok })
+	c.readAfterWrites(1, func(ok bool) { confirmed <- ok })
 	select {
 	case ok := <-confirmed:
 		if !ok {

@@ -38,10 +38,10 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 
 // readAfterWrites calls done(true) once the state shows the outcome of every
 // write that has been received, or whose client has given up. Done runs under the core's lock.
-func (c *core) readAfterWrites(done func(ok bool)) {
+func (c *core) readAfterWrites(calls int, done func(ok bool)) {
 	c.drive(func(n *consensus.Node) {
 		if c.role.healthy {
-			c.proposer.ReadAfterWrites(n, c.now(), done)
+			c.proposer.ReadAfterWrites(n, calls, c.now(), done)
 		} else {
 			done(false)
 		}

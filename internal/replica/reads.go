@@ -106,7 +106,11 @@ func (r *reader) startAfterWrites(group []question) {
 	if len(group) == 0 {
 		return
 	}
-	r.readAfterWrites(func(ok bool) {
+	calls := 0
+	for _, q := range group {
+		calls += q.Calls()
+	}
+	r.readAfterWrites(calls, func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)

@@ -263,7 +263,7 @@ func (s *stripe) reportAgain() {
 // whole by running entries, and an excluded stripe runs none until it has settled.
 func (s *stripe) settle(reported *atomic.Int64, token int64) {
 	s.drive(func(n *consensus.Node) {
-		s.proposer.ReadAfterWrites(n, s.now(), func(ok bool) {
+		s.proposer.ReadAfterWrites(n, 1, s.now(), func(ok bool) {
 			if ok {
 				reported.Store(token)
 				s.reportAgain()

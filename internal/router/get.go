@@ -7,6 +7,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/gets"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -44,6 +45,9 @@ func startGet(call *rpc.Call, c claim) {
 
 // Key is the one that is read.
 func (g *get) Key() []byte { return g.claim.key }
+
+// Tie is that of the call.
+func (g *get) Tie() presence.Tie { return g.call.Tie() }
 
 // Canceled reports whether the client has given up.
 func (g *get) Canceled() bool { return g.call.Canceled() }

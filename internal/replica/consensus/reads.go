@@ -2,11 +2,13 @@ package consensus
 
 import "example.com/keyspace.git/internal/wire/shardapi"
 
-// reads holds linearizable reads. Each passes through the three lists in turn.
+// reads holds linearizable reads. Each passes through the first three lists in turn.
 type reads struct {
 	next      []read // arrived after the round under way began
 	inRound   []read // wait for a quorum to confirm that we still lead
 	confirmed []read // wait for the state
+
+	withEntries []read // pass through none of those
 }
 
 type read struct {
@@ -26,6 +28,12 @@ func (n *Node) Read(done func(ok bool)) {
 	n.reads.next = append(n.reads.next, read{index: n.last.Index, done: done})
 	n.startReadRound()
 	n.flush()
+}
+
+// ReadWithProposal is Read for one that began before the entry that has just been proposed. It needs no round of its own:
+// if that entry commits, no later leader had committed any when it was made.
+func (n *Node) ReadWithProposal(done func(ok bool)) {
+	n.reads.withEntries = append(n.reads.withEntries, read{index: n.last.Index, done: done})
 }
 
 // Vouches stands in for a round of Read, for a reader that asks the replicas itself. If a reign's leader and
@@ -60,14 +68,19 @@ func (n *Node) readRoundConfirmed() {
 
 func (n *Node) releaseReads() {
 	r := &n.reads
-	for len(r.confirmed) > 0 && r.confirmed[0].index <= n.applied.Index {
-		r.confirmed[0].done(true)
-		r.confirmed[0].done, r.confirmed = nil, r.confirmed[1:]
+	r.confirmed, r.withEntries = n.releaseApplied(r.confirmed), n.releaseApplied(r.withEntries)
+}
+
+func (n *Node) releaseApplied(list []read) (rest []read) {
+	for ; len(list) > 0 && list[0].index <= n.applied.Index; list = list[1:] {
+		list[0].done(true)
+		list[0].done = nil
 	}
+	return list
 }
 
 func (n *Node) failReads() {
-	for _, list := range [][]read{n.reads.confirmed, n.reads.inRound, n.reads.next} {
+	for _, list := range [][]read{n.reads.withEntries, n.reads.confirmed, n.reads.inRound, n.reads.next} {
 		for _, r := range list {
 			r.done(false)
 		}

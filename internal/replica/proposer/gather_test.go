@@ -21,7 +21,7 @@ func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int
 				p.queue = []*Batch{{receivedAt: now}}
 			}
 			p.queue[0].writes = append(p.queue[0].writes, make([]pendingWrite, n)...)
-			p.countWrites()
+			p.countCalls()
 		}
 		if len(p.queue) > 0 && p.gathering(now) == 0 {
 			b := p.queue[0]

@@ -43,14 +43,15 @@ type Proposer struct {
 	term    uint64
 	serving bool
 
-	queue     []*Batch     // received, oldest first
-	encoding  *Batch       // taken from queue, and not yet proposed
-	proposed  []*Batch     // in the log, and not yet committed
-	unapplied int          // entries proposed in this term
-	growth    atomic.Int64 // of the batches of this reign that have yet to be delivered
-	gatherer  gatherer
-	creditor  creditor
-	recalls   recalls
+	queue        []*Batch     // received, oldest first
+	encoding     *Batch       // taken from queue, and not yet proposed
+	proposed     []*Batch     // in the log, and not yet committed
+	unapplied    int          // entries proposed in this term
+	growth       atomic.Int64 // of the batches of this reign that have yet to be delivered
+	gatherer     gatherer
+	readGatherer readGatherer
+	creditor     creditor
+	recalls      recalls
 
 	proposedAt  time.Duration
 	busyAt      time.Duration     // when a write last came, or leadership changed
@@ -73,6 +74,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
 	}
 	p.recalls.end()
+	p.readGatherer.restart()
 	p.term, p.serving, p.busyAt = term, serving, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = newCreditor(p.policy)
@@ -100,7 +102,7 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 		p.queue = append(p.queue, newBatch(p.term, now))
 	}
 	p.queue[len(p.queue)-1].absorb(received)
-	p.countWrites()
+	p.countCalls()
 }
 
 // readAfterQueue calls done(true) once the state shows the outcome of every write received so far.
@@ -130,8 +132,20 @@ type Pressure struct {
 	Unrun  int         // entries that a stripe holds. Its batches grow while they wait to be ordered
 }
 
-// Due reports whether Take may be called. If a batch is only waiting to gather writes, wait says for how long.
+// Due begins a round of reads if that has gathered, and reports whether Take may be called.
+// If a batch or a round is only waiting to gather more, wait says for how long.
 func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
+	if len(p.recalls.next) > 0 {
+		p.Tick(n, now)
+	}
+	due, wait = p.entryDue(n, state, now)
+	if reads := p.gatheringReads(now); !due && reads > 0 && (wait == 0 || reads < wait) {
+		wait = reads
+	}
+	return due, wait
+}
+
+func (p *Proposer) entryDue(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
 	since := now - p.proposedAt
 	switch {
 	case p.encoding != nil || !n.Accepting():
@@ -182,7 +196,7 @@ func (p *Proposer) Propose(n *consensus.Node, entry []byte, now time.Duration) {
 	p.unapplied++
 	p.lastIndex = b.index
 	for _, done := range b.reads {
-		n.Read(done)
+		n.ReadWithProposal(done)
 	}
 }
 

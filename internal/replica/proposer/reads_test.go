@@ -89,7 +89,7 @@ func TestAReadWaitsForAWriteThatIsNotYetInTheLog(t *testing.T) {
 			var answers []bool
 			read := func(at string) {
 				if at == stage {
-					p.ReadAfterWrites(n, 0, func(ok bool) { answers = append(answers, ok) })
+					p.ReadAfterWrites(n, 1, 0, func(ok bool) { answers = append(answers, ok) })
 				}
 				if l.work(); len(answers) > 0 || p.Vouches(n, shardapi.Reign{Leader: 1, Term: n.Term(), History: n.Name(), Roster: n.Status().Roster, Voters: 1}, 0) {
 					t.Fatalf("a read passed a write that was %s", at)

@@ -8,8 +8,9 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// While routers hold a round for their clients, the next begins after this long, so that no read waits for two holds in a row.
-const overlapAfter = 100 * time.Millisecond
+// While routers hold a round for their clients, later ones begin, so that no read waits for two holds in a row.
+// Once mostOverlapping are held, each further one begins only after overlapAfter.
+const mostOverlapping, overlapAfter = 16, 100 * time.Millisecond
 
 // A round is reads with one stamp.
 type round struct {
@@ -42,13 +43,13 @@ type recalled struct {
 }
 
 // ReadAfterWrites calls done(true) once the state shows the outcome of every write that has been received,
-// or whose client has given up.
-func (p *Proposer) ReadAfterWrites(n *consensus.Node, now time.Duration, done func(ok bool)) {
+// or whose client has given up. So many clients' calls wait for that.
+func (p *Proposer) ReadAfterWrites(n *consensus.Node, calls int, now time.Duration, done func(ok bool)) {
 	if !p.serving {
 		done(false)
 		return
 	}
-	p.recalls.next = append(p.recalls.next, done)
+	p.recalls.next = append(p.recalls.next, p.countReads(calls, done))
 	p.Tick(n, now)
 }
 
@@ -92,13 +93,27 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 		}
 		switch {
 		case !k.awaits(func(*Router) bool { return true }):
-			p.pass(n, round{k.issued, k.inRound})
-		case len(k.next) == 0 || now < time.Duration(k.issued)+overlapAfter || k.awaits(func(r *Router) bool { return r.answered < k.issued }):
+			if len(k.inRound) > 0 {
+				p.pass(n, round{k.issued, k.inRound})
+			}
+			if k.inRound = nil; p.gatheringReads(now) > 0 {
+				return
+			}
+		case len(k.next) == 0 || !p.mayOverlap(now):
 			return
 		default:
-			k.earlier = append(k.earlier, round{k.issued, slices.Clone(k.inRound)})
+			k.earlier = append(k.earlier, round{k.issued, k.inRound})
 		}
 	}
+}
+
+// mayOverlap reports whether a round may begin while the latest is held.
+func (p *Proposer) mayOverlap(now time.Duration) bool {
+	k, after := &p.recalls, p.policy.GatherFor
+	if len(k.earlier) >= mostOverlapping {
+		after = overlapAfter
+	}
+	return now >= time.Duration(k.issued)+after && !k.awaits(func(r *Router) bool { return r.answered < k.issued })
 }
 
 // awaits reports whether the latest round waits for a router of some kind.
@@ -116,10 +131,10 @@ func (p *Proposer) pass(n *consensus.Node, r round) {
 // beginRound recalls the routers for the reads that are next, if there are any.
 func (p *Proposer) beginRound(now time.Duration) {
 	k := &p.recalls
-	clear(k.inRound)
-	if k.inRound, k.next = k.next, k.inRound[:0]; len(k.inRound) == 0 {
+	if k.inRound, k.next = k.next, nil; len(k.inRound) == 0 {
 		return
 	}
+	p.readGatherer.restart()
 	stamp := k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {

@@ -56,7 +56,7 @@ func (s *recallScene) write(stamp shardapi.Stamp) bool {
 }
 
 func (s *recallScene) read() {
-	s.p.ReadAfterWrites(s.node, s.now, func(bool) { s.reads++ })
+	s.p.ReadAfterWrites(s.node, 1, s.now, func(bool) { s.reads++ })
 }
 
 func (s *recallScene) hold(length time.Duration) {

@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -20,6 +21,7 @@ type batch struct {
 	gets           []Get
 	keys, response []byte
 	dictionaries   packing.Set
+	replies        presence.Replies
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -49,7 +51,9 @@ func (b *batch) serve(source Source) {
 	reply, buffer := source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
 	defer buffer.Recycle()
 	answers := codec.NewReader(reply.Body)
+	defer b.replies.Send()
 	for _, get := range b.gets {
+		b.replies.Hold(get.Tie().Line)
 		code := reply.Code
 		if code == shardapi.OK {
 			b.response, code = etcdwire.AppendGetResponse(b.response[:0], &answers, get.Key(), b.dictionaries)

@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -31,6 +32,7 @@ const (
 // A Get is a client's call. Either Found or Failed is called, once, and must not block.
 type Get interface {
 	Key() []byte
+	Tie() presence.Tie
 	Canceled() bool
 	// Found takes a RangeResponse without its header, which is valid during the call only.
 	Found(revision int64, response []byte)

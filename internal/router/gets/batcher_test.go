@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -54,6 +55,7 @@ type call struct {
 }
 
 func (c *call) Key() []byte                                { return []byte(c.key) }
+func (c *call) Tie() presence.Tie                          { return presence.Tie{} }
 func (c *call) Canceled() bool                             { return c.key == "canceled" }
 func (c *call) Failed(code shardapi.Code, _ time.Duration) { c.outcome <- code }
 

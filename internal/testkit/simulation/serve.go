@@ -113,7 +113,7 @@ func (p *process) serve(r request) {
 		p.proposer.Forget(from)
 		return
 	}
-	p.proposer.ReadAfterWrites(p.node, p.monotonic(), func(ok bool) {
+	p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), func(ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			switch {
 			case !ok:

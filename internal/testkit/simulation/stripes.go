@@ -233,7 +233,7 @@ func (p *process) report() {
 		if cmp.Or(d.Settle, had.Settled) == had.Settled && cmp.Or(d.Asked, had.Answered) == had.Answered {
 			return
 		}
-		p.proposer.ReadAfterWrites(p.node, p.monotonic(), func(ok bool) {
+		p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), func(ok bool) {
 			if !ok {
 				return
 			}

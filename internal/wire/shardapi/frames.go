@@ -110,6 +110,17 @@ type ReadRequest struct {
 	Body         []byte
 }
 
+// Calls returns how many clients' calls the request stands for.
+func (q ReadRequest) Calls() (n int) {
+	if q.Op != OpGets {
+		return 1
+	}
+	for keys := codec.NewReader(q.Body); keys.Len() > 0; n++ {
+		keys.Bytes()
+	}
+	return n
+}
+
 // A Reign is one leader's term, under one version of the roster, which has so many voters. The zero Reign is nobody's.
 type Reign struct {
 	History, Term, Leader, Roster uint64

@@ -1,0 +1,45 @@
+package proposer
+
+import "time"
+
+// Each round of reads pings the writers and ends a batch, so it costs a commit and more. While writes are under way,
+// a round therefore gathers as a batch does: until as many calls are here as were under way at once during the last, within
+// the same limits. And a batch waits a little for the round that is coming. A busy shard then has one round for each entry.
+type readGatherer struct {
+	gatherer
+	next, open int // the calls whose round has not begun, and all that are unanswered
+}
+
+// countReads counts so many calls as under way, until the function that it returns calls done.
+func (p *Proposer) countReads(calls int, done func(ok bool)) func(ok bool) {
+	g := &p.readGatherer
+	g.next, g.open = g.next+calls, g.open+calls
+	p.countCalls()
+	return func(ok bool) {
+		g.open -= calls
+		done(ok)
+	}
+}
+
+// restart begins the next round's wait.
+func (g *readGatherer) restart() {
+	g.tookBatch()
+	g.next = 0
+}
+
+// gatheringReads returns how long the reads that are next should wait for more. A lone reader never does.
+func (p *Proposer) gatheringReads(now time.Duration) time.Duration {
+	g, queued := &p.readGatherer, writesIn(p.queue)
+	if g.next == 0 || g.open == 1 || queued+writesIn(p.proposed) == 0 || queued+g.next >= min(g.expected, 2*p.policy.GatherWrites) {
+		return 0
+	}
+	return max(time.Duration(p.recalls.issued)+p.policy.GatherFor-now, 0)
+}
+
+// awaitingRound returns how long a batch that no read waits for should wait for those that are coming.
+func (p *Proposer) awaitingRound(now time.Duration) time.Duration {
+	if k := &p.recalls; len(k.next)+len(k.inRound) == 0 || !p.policy.Floods {
+		return 0
+	}
+	return max(p.proposedAt+p.policy.GatherFor*3/2-now, 0)
+}
