@@ -1,19 +1,19 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"example.com/keyspace.git/internal/host/share"
 	"example.com/keyspace.git/internal/testkit/kubelets"
+	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
 	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 )
 
@@ -21,8 +21,6 @@ const (
 	nodesPerCore = 100
 	// eventsPerNode is the bad rollout's: 150,000 Events a second from 60,000 nodes.
 	eventsPerNode = 2.5
-	// The nodes may fill this much memory before their garbage is collected.
-	leastNodesBytes, bytesPerNode = 512 << 20, 2 << 20
 )
 
 type drillOptions struct {
@@ -52,11 +50,16 @@ func drillCommand() *cobra.Command {
 	flags.Float64Var(&o.Load.QuietRate, "quiet-events", 50, "Events a second in a namespace that does not flood")
 	flags.DurationVar(&o.Load.RenewEvery, "renew-every", 10*time.Second, "how often each node renews its Lease")
 	flags.BoolVar(&o.Load.Impatient, "impatient", false, "send a node's next Event without waiting out Retry-After")
+	flags.BoolVar(&o.Load.JSON, "send-json", false, "have the nodes speak JSON in place of protobuf")
+	flags.BoolVar(&o.Load.HTTP1, "http1", false, "have the nodes speak HTTP/1.1, with a connection for each call and watch")
+	flags.BoolVar(&o.Load.EventsAPI, "events-api", false, "write Events to events.k8s.io/v1 in place of v1")
+	flags.IntVar(&o.Load.MessageBytes, "message-bytes", 0, "how much random text to add to each Event's message")
 	flags.BoolVar(&o.Load.WatchEvents, "watch-events", true, "watch all Events at an apiserver, and check that each arrives")
 	flags.IntVar(&o.Plane.Gateways, "gateways", 1, "how many gateways to run; with 0, nodes connect to the apiservers")
 	flags.StringVar(&o.Plane.Direct, "direct", "", "what the gateways write straight to the store, as in events,leases")
 	flags.IntVar(&o.Plane.APIServers, "apiservers", 1, "how many apiservers to run")
 	flags.StringVar(&o.Plane.Keyspace, "keyspace", "", "the store's program (default: keyspace, beside this program)")
+	flags.StringVar(&o.Plane.Gateway, "gateway", "", "the gateway's program (default: this one)")
 	flags.StringVar(&o.Plane.ClusterFile, "config", "", "a cluster file for the store, with no tls section")
 	flags.StringVar(&o.Plane.Etcd, "etcd", "", "an etcd program to run in Keyspace's place, as three clusters: for Events, Leases and the rest")
 	flags.StringArrayVar(&o.Plane.Manifests, "apply", nil, "a file for kubectl to apply first, such as a FlowSchema")
@@ -67,21 +70,26 @@ func drillCommand() *cobra.Command {
 	flags.StringVar(&o.storeCPUs, "store-cpus", "", "the store's cores, as a list for taskset")
 	flags.StringVar(&o.apiserverCPUs, "apiserver-cpus", "", "the apiservers' cores")
 	flags.StringVar(&o.gatewayCPUs, "gateway-cpus", "", "the gateways' cores")
+	flags.StringVar(&o.ProbeCPUs, "probe-cpus", "", "cores for the first 250 nodes alone, whose renewals are then also reported apart")
 	flags.StringVar(&o.keep, "keep", "", "a new directory in which to keep the logs, the data and an administrator's kubeconfig")
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "keyspace")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "config")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "direct")
+	cmd.AddCommand(&cobra.Command{
+		Use: "crew", Short: "Play some of a drill's nodes", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return fleet.ServeCrew(cmd.Context(), os.Stdin, os.Stdout) },
+	})
 	return cmd
 }
 
 func (o *drillOptions) run(cmd *cobra.Command) (err error) {
-	if o.Plane.Gateway, err = os.Executable(); err != nil {
+	program, err := os.Executable()
+	if err != nil {
 		return err
 	}
-	if o.Plane.Keyspace == "" {
-		o.Plane.Keyspace = filepath.Join(filepath.Dir(o.Plane.Gateway), "keyspace")
-	}
+	o.CrewCommand = []string{program, "drill", "crew"}
+	o.Plane.Gateway, o.Plane.Keyspace = cmp.Or(o.Plane.Gateway, program), cmp.Or(o.Plane.Keyspace, filepath.Join(filepath.Dir(program), "keyspace"))
 	if !cmd.Flags().Changed("events") {
 		o.Load.EventRate = eventsPerNode * float64(o.Load.Nodes)
 	}
@@ -97,13 +105,6 @@ func (o *drillOptions) run(cmd *cobra.Command) (err error) {
 	if o.keep == "" {
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	}
-	memory, err := share.MachineMemory()
-	if err != nil {
-		return err
-	}
-	// Real nodes share no collector. This one would make them all late together, so it runs only when it must.
-	debug.SetMemoryLimit(min(memory/4, leastNodesBytes+int64(o.Load.Nodes)*bytesPerNode))
-	debug.SetGCPercent(-1)
 	report, err := kubelets.Run(cmd.Context(), o.Options, dir)
 	if err != nil {
 		return err

@@ -28,6 +28,9 @@ type Options struct {
 	Flood time.Duration
 	// Kill or Pause names one of plane.Victims, which is struck a fifth of the way into the flood. A pause lasts until the flood ends.
 	Kill, Pause string
+	// CrewCommand and ProbeCPUs are the Fleet's.
+	CrewCommand []string
+	ProbeCPUs   string
 	Progress    io.Writer
 }
 
@@ -47,6 +50,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the rates of Events must be from 0 to %d a second for each node", mostEventsOfANode)
 	case !(load.PatchShare >= 0 && load.PatchShare <= 1):
 		return errors.New("the share of patches must be from 0 to 1")
+	case load.MessageBytes < 0 || load.MessageBytes > 1<<20 || load.EventsAPI && load.MessageBytes > 800:
+		return errors.New("a message can grow by up to 1 MiB, or 800 bytes in events.k8s.io")
 	case load.RenewEvery < 10*time.Millisecond || load.RenewEvery >= plane.Grace:
 		return fmt.Errorf("nodes must renew at most every 10ms, and more often than every %v", plane.Grace)
 	case o.Flood < time.Second || o.Flood > 50*time.Minute || o.Flood%time.Second != 0:
@@ -70,7 +75,7 @@ func Run(ctx context.Context, o Options, dir string) (_ *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := &fleet.Fleet{Load: o.Load, Cluster: fleet.Cluster{Admin: p.Admin, Fronts: p.Fronts, NodeTLS: p.NodeTLS}}
+	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{Admin: p.Admin, Fronts: p.Fronts, NodeTLS: p.NodeTLS}}
 	defer func() {
 		nodes.Close()
 		err = errors.Join(err, p.Stop())
@@ -91,17 +96,17 @@ func Run(ctx context.Context, o Options, dir string) (_ *Report, err error) {
 	}
 	fmt.Fprintln(o.Progress, "Checking what is stored.")
 	nodes.Audit(ctx)
-	seconds.Add(len(seconds), nodes.Recorder.Take())
+	seconds.Add(len(seconds), nodes.Take())
 	return newReport(o, seconds), ctx.Err()
 }
 
 // play records the calm, the flood and the calm after it, second by second.
 func play(ctx context.Context, o Options, p *plane.Plane, nodes *fleet.Fleet) (seconds record.Record, err error) {
-	meter, err := p.Meter(ctx)
+	meter, err := p.Meter(ctx, nodes.PIDs())
 	if err != nil {
 		return nil, err
 	}
-	setUp := nodes.Recorder.Take() // its times do not count, but its answers do
+	setUp := nodes.Take() // its times do not count, but its answers do
 	seconds.Add(0, record.Sample{Counts: setUp.Counts, Wrong: setUp.Wrong})
 	start := time.Now()
 	flood, cancel := context.WithDeadline(ctx, start.Add(calm+o.Flood))
@@ -110,7 +115,7 @@ func play(ctx context.Context, o Options, p *plane.Plane, nodes *fleet.Fleet) (s
 	var faultErr error
 	actors.Go(func() {
 		if pause.For(flood, calm) {
-			nodes.Flood(flood)
+			nodes.Flood(start.Add(calm + o.Flood))
 		}
 	})
 	actors.Go(func() {
@@ -120,7 +125,7 @@ func play(ctx context.Context, o Options, p *plane.Plane, nodes *fleet.Fleet) (s
 	})
 	fmt.Fprintln(o.Progress, report.ProgressHeading())
 	for second := 0; second < int((o.Flood+2*calm)/time.Second) && pause.For(ctx, time.Until(start.Add(time.Duration(second+1)*time.Second))); second++ {
-		sample := nodes.Recorder.Take()
+		sample := nodes.Take()
 		sample.Store = meter.Read()
 		seconds.Add(second, sample)
 		fmt.Fprintln(o.Progress, report.Progress(seconds, second))

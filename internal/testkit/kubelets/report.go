@@ -25,6 +25,7 @@ type Report struct {
 	StoredRate    float64            `json:"events_stored_per_s"`
 	DeliveredRate float64            `json:"events_delivered_per_s"`
 	LeaseP99      time.Duration      `json:"lease_p99_ns"`
+	ProbeP99      time.Duration      `json:"probe_lease_p99_ns,omitempty"`
 	QuietP99      time.Duration      `json:"quiet_p99_ns"`
 	Cores         map[string]float64 `json:"cores"` // busy during the flood, by role
 
@@ -39,7 +40,7 @@ func newReport(o Options, seconds record.Record) *Report {
 	}
 	events := flood.Flow(record.Events)
 	r := &Report{
-		Passed: true, Load: o.Load, Seconds: seconds, Cores: map[string]float64{}, LeaseP99: p99(record.Leases), QuietP99: p99(record.Quiet),
+		Passed: true, Load: o.Load, Seconds: seconds, Cores: map[string]float64{}, LeaseP99: p99(record.Leases), ProbeP99: p99(fleet.ProbeLeases), QuietP99: p99(record.Quiet),
 		StoredRate: float64(events.Stored) / o.Flood.Seconds(), DeliveredRate: float64(events.Delivered) / o.Flood.Seconds(),
 	}
 	for role, usage := range flood.Store() {
@@ -76,8 +77,12 @@ func (r *Report) Summary() string {
 	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
 		cores = append(cores, fmt.Sprintf("%s %.1f", role, r.Cores[role]))
 	}
+	lease := report.Time(r.LeaseP99)
+	if r.ProbeP99 > 0 {
+		lease += ", and the probes' " + report.Time(r.ProbeP99)
+	}
 	return fmt.Sprintf("%.0f events stored/s and %.0f delivered/s; lease p99 %s; quiet p99 %s; cores: %s",
-		r.StoredRate, r.DeliveredRate, report.Time(r.LeaseP99), report.Time(r.QuietP99), strings.Join(cores, ", "))
+		r.StoredRate, r.DeliveredRate, lease, report.Time(r.QuietP99), strings.Join(cores, ", "))
 }
 
 // WriteText writes the report for a terminal. The servers' words in it are quoted.

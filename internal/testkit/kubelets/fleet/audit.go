@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -29,42 +31,46 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i := range leaseList.Items {
-		f.noteRenewal(&leaseList.Items[i])
+	seen, renewals := make([]int64, f.Nodes), f.recorder.Flow(record.Leases)
+	noteRenewal := func(lease metav1.Object) (unseen bool) {
+		if node, c := f.named(lease.GetName()); c != nil {
+			unseen, seen[node] = seen[node] < revision(lease), revision(lease)
+			c.tell(&c.news.Renewals, Sighting{Node: node, Number: seen[node]})
+		}
+		return unseen
 	}
-	renewals := f.Recorder.Flow(record.Leases)
-	if err := f.watch(ctx,
-		&watcher{start: nodes.Watch, version: nodeList.ResourceVersion, see: f.seeReadiness},
-		&watcher{start: leases.Watch, version: leaseList.ResourceVersion, see: func(lease metav1.Object) {
-			if f.noteRenewal(lease) {
+	for i := range leaseList.Items {
+		noteRenewal(&leaseList.Items[i])
+	}
+	watches := []*watcher{
+		{start: nodes.Watch, version: nodeList.ResourceVersion, see: f.seeReadiness},
+		{start: leases.Watch, version: leaseList.ResourceVersion, see: func(lease metav1.Object) {
+			if noteRenewal(lease) {
 				renewals.Deliver(time.Since(renewed(lease.(*coordinationv1.Lease))))
 			}
 		}},
-	); err != nil || !f.WatchEvents {
-		return err
 	}
-	flood, quiet := f.Recorder.Flow(record.Events), f.Recorder.Flow(record.Quiet)
-	return f.watch(ctx, &watcher{start: f.Admin.CoreV1().Events("").Watch, once: true, see: func(object metav1.Object) {
-		event, flow := object.(*corev1.Event), flood
-		if event.Namespace == quietNamespace {
-			flow = quiet
-		}
-		if n := f.named(event.Source.Host); n != nil { // the controller manager has Events too
-			flow.Deliver(time.Since(n.ledger.deliver(versionOf(event))))
-		}
-	}})
+	if f.WatchEvents {
+		watches = append(watches, &watcher{start: f.Admin.CoreV1().Events("").Watch, once: true, see: func(event metav1.Object) {
+			if s, c := f.sight(event.(*corev1.Event)); c != nil {
+				c.tell(&c.news.Events, s)
+			}
+		}})
+	}
+	return keepWatching(ctx, func(name string) { f.recorder.Count(name, 1) }, watches...)
 }
 
-// noteRenewal reports whether the administrator had not seen this version of a Lease.
-func (f *Fleet) noteRenewal(lease metav1.Object) bool {
-	n := f.named(lease.GetName())
-	return n != nil && n.heartbeat.seen.Swap(revision(lease)) < revision(lease)
+// sight returns no crew for an Event of the controller manager's.
+func (f *Fleet) sight(event *corev1.Event) (Sighting, *crewProcess) {
+	node, c := f.named(event.ReportingInstance)
+	v := versionOf(event)
+	return Sighting{node, int64(v.event), v.count, event.Namespace == quietNamespace, time.Now().UnixNano()}, c
 }
 
 func (f *Fleet) seeReadiness(object metav1.Object) {
 	for _, c := range object.(*corev1.Node).Status.Conditions {
-		if n := f.named(object.GetName()); n != nil && c.Type == corev1.NodeReady && c.Status != corev1.ConditionTrue && !n.notReady.Swap(true) {
-			f.Recorder.Count(record.DeadNodes, 1)
+		if node, crew := f.named(object.GetName()); crew != nil && c.Type == corev1.NodeReady && c.Status != corev1.ConditionTrue && !f.marked[node].Swap(true) {
+			f.recorder.Count(record.DeadNodes, 1)
 		}
 	}
 }
@@ -72,78 +78,65 @@ func (f *Fleet) seeReadiness(object metav1.Object) {
 // Audit stops the writes. It then checks that the store has each that was acknowledged and none that was refused,
 // and that the watches brought them. Flood must have returned.
 func (f *Fleet) Audit(ctx context.Context) {
-	f.stopWriting()
-	f.writing.Wait()
-	for _, n := range f.nodes {
-		n.notReady.Store(true) // it renews no more, so it may be marked
+	f.stopUpdating()
+	f.inEachCrew(func(c *crewProcess) error { return c.call("StopWriting", struct{}{}, nil) })
+	f.updating.Wait()
+	for i := range f.marked {
+		f.marked[i].Store(true) // it renews no more, so it may be marked
 	}
 	for owed, since := f.undelivered(), time.Now(); owed > 0; {
 		if time.Since(since) > stalledAfter || !pause.For(ctx, 200*time.Millisecond) {
-			f.Recorder.Count(record.Undelivered, owed)
+			f.recorder.Count(record.Undelivered, owed)
 			break
 		}
 		if left := f.undelivered(); left < owed {
 			owed, since = left, time.Now()
 		}
 	}
-	if err := f.auditLeases(ctx); err != nil {
-		f.Recorder.Unchecked("the Leases", err)
-	}
-	if err := f.auditEvents(ctx); err != nil {
-		f.Recorder.Unchecked("the Events", err)
+	for what, list := range map[string]func(context.Context, listing) error{"Leases": f.listLeases, "Events": f.listEvents} {
+		listed := listing{}
+		if err := list(ctx, listed); err != nil {
+			f.recorder.Unchecked("the "+what, err)
+			continue
+		}
+		f.inEachCrew(func(c *crewProcess) error { return c.call("Audit"+what, listed[c], nil) })
 	}
 }
 
-func (f *Fleet) undelivered() (owed int64) {
-	for _, n := range f.nodes {
-		if f.WatchEvents {
-			owed += n.ledger.undelivered()
-		}
-		if n.heartbeat.seen.Load() < revision(n.heartbeat.lease) {
-			owed++
-		}
-		if n.markSeen.Load() < n.markStored.Load() {
-			owed++
-		}
-	}
-	return owed
+func (f *Fleet) undelivered() int64 {
+	var all atomic.Int64
+	f.inEachCrew(func(c *crewProcess) error {
+		var owed int64
+		err := errors.Join(c.exchange(&f.recorder), c.call("Undelivered", struct{}{}, &owed))
+		all.Add(owed)
+		return err
+	})
+	return all.Load()
 }
 
-func (f *Fleet) auditLeases(ctx context.Context) error {
+// A listing has the objects of each crew's nodes.
+type listing map[*crewProcess][]Sighting
+
+func (f *Fleet) listLeases(ctx context.Context, into listing) error {
 	list, err := f.Admin.CoordinationV1().Leases(corev1.NamespaceNodeLease).List(ctx, metav1.ListOptions{})
 	if err != nil {
 		return err
 	}
-	listed := map[string]*coordinationv1.Lease{}
-	for i := range list.Items {
-		listed[list.Items[i].Name] = &list.Items[i]
-	}
-	for _, n := range f.nodes {
-		n.heartbeat.check(listed[n.name])
+	for _, lease := range list.Items {
+		node, c := f.named(lease.Name)
+		into[c] = append(into[c], Sighting{Node: node, At: renewed(&lease).UnixNano()})
 	}
 	return nil
 }
 
-func (f *Fleet) auditEvents(ctx context.Context) error {
-	listed := map[*node]map[int]int32{}
-	for _, n := range f.nodes {
-		listed[n] = map[int]int32{}
-	}
+func (f *Fleet) listEvents(ctx context.Context, into listing) error {
 	pages := pager.New(func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
 		return f.Admin.CoreV1().Events("").List(ctx, o)
 	})
 	pages.PageSize = 5000
-	if err := pages.EachListItem(ctx, metav1.ListOptions{}, func(object runtime.Object) error {
-		event := object.(*corev1.Event)
-		if n := f.named(event.Source.Host); n != nil {
-			listed[n][versionOf(event).event] = event.Count
-		}
+	return pages.EachListItem(ctx, metav1.ListOptions{}, func(event runtime.Object) error {
+		s, c := f.sight(event.(*corev1.Event))
+		into[c] = append(into[c], s)
 		return nil
-	}); err != nil {
-		return err
-	}
-	for n, counts := range listed {
-		n.ledger.audit(counts)
-	}
-	return nil
+	})
 }

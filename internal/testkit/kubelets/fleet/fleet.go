@@ -1,17 +1,18 @@
 // Package fleet plays kubelets with client-go, and checks every answer that they get.
 //
 // Each node has a certificate, one HTTP/2 connection, watches of its Node and its pods, a Lease, and Events.
-// An administrator watches the Leases, Events and Nodes straight at an apiserver, and lists them at the end.
+// The nodes are divided among processes, a Crew in each. In the Fleet's own process an administrator watches
+// the Leases, Events and Nodes straight at an apiserver, and lists them at the end.
 package fleet
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
@@ -26,12 +28,16 @@ import (
 // NodeUpdates is the flow of an administrator's changes to Nodes, which their kubelets must see.
 const NodeUpdates = "node updates"
 
+// ProbeLeases is the flow of the renewals of those nodes that have cores of their own.
+const ProbeLeases = "probes' leases"
+
 const (
 	// callLimit is how long a node waits for an answer. It is a kubelet's limit for a renewal.
 	callLimit = 10 * time.Second
-	// joining is how many nodes register at once.
-	joining    = 64
-	nodePrefix = "node-"
+	// joining is how many crews register at once, and how many nodes of each.
+	joining      = 8
+	nodesPerCrew = 250
+	nodePrefix   = "node-"
 )
 
 // Load says what the nodes send.
@@ -45,97 +51,109 @@ type Load struct {
 	// Impatient nodes send their next Event without waiting out a refusal's Retry-After, which client-go does.
 	Impatient   bool `json:"impatient"`
 	WatchEvents bool `json:"watch_events"`
+
+	// A kubelet has none of these.
+	JSON         bool `json:"json"`
+	HTTP1        bool `json:"http1"`
+	EventsAPI    bool `json:"events_api"`    // events.k8s.io/v1
+	MessageBytes int  `json:"message_bytes"` // added to each Event's message
 }
 
 // A Cluster is what the nodes join.
 type Cluster struct {
 	Admin   kubernetes.Interface
 	Fronts  []string // addresses, over which the nodes spread as behind a load balancer
-	NodeTLS func(node string) (*tls.Config, error)
+	NodeTLS func(node string) (rest.TLSClientConfig, error)
 }
 
 // A Fleet is the nodes of one drill.
 type Fleet struct {
 	Load
 	Cluster
-	Recorder record.Recorder
+	CrewCommand []string // runs ServeCrew
+	ProbeCPUs   string   // for the first crew alone, as a list for taskset
 
-	nodes        []*node
-	watching     sync.WaitGroup
-	stopWatching context.CancelFunc
-	writing      sync.WaitGroup
-	stopWriting  context.CancelFunc
+	recorder     record.Recorder
+	crews        []*crewProcess
+	marked       []atomic.Bool // by node: it is not ready, or may be
+	stop         context.CancelFunc
+	updating     sync.WaitGroup
+	stopUpdating context.CancelFunc
 }
 
 // Join registers the nodes, which then renew their Leases and send a few Events until Audit or Close.
 // The caller must Close the fleet, also after an error.
 func (f *Fleet) Join(ctx context.Context) error {
-	watches, stopWatching := context.WithCancel(ctx)
-	writes, stopWriting := context.WithCancel(watches)
-	f.stopWatching, f.stopWriting = stopWatching, stopWriting
+	ctx, f.stop = context.WithCancel(ctx)
+	f.marked = make([]atomic.Bool, f.Nodes)
 	for _, name := range f.namespaces() {
 		if _, err := f.Admin.CoreV1().Namespaces().Create(ctx, &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: name}}, metav1.CreateOptions{}); err != nil {
 			return fmt.Errorf("create a namespace: %w", err)
 		}
 	}
-	f.nodes = make([]*node, f.Nodes)
-	group, joins := errgroup.WithContext(ctx)
-	group.SetLimit(joining)
-	for i := 0; i < f.Nodes && joins.Err() == nil; i++ {
-		group.Go(func() error {
-			n, err := connect(fmt.Sprint(nodePrefix, i), f.Cluster, &f.Recorder)
-			if err != nil {
-				return err
-			}
-			f.nodes[i] = n
-			if err := n.register(joins); err != nil {
-				return fmt.Errorf("register %s: %w", n.name, err)
-			}
-			f.writing.Go(func() { n.heartbeat.run(writes, f.RenewEvery) })
-			return f.watch(watches, n.watches()...)
-		})
-	}
-	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	if err := f.watchAsAdmin(watches); err != nil {
-		return err
-	}
-	f.writing.Go(func() { f.sendQuietEvents(writes) })
-	f.writing.Go(func() { f.updateNodes(writes) })
-	return nil
-}
-
-// watch opens the watches, and keeps them open in the background.
-func (f *Fleet) watch(ctx context.Context, watches ...*watcher) error {
-	for _, w := range watches {
-		if err := w.open(ctx); err != nil {
-			return fmt.Errorf("open a watch: %w", err)
+	var joins errgroup.Group
+	joins.SetLimit(joining)
+	for first := 0; first < f.Nodes; first += nodesPerCrew {
+		if err := f.startCrew(ctx); err != nil {
+			return err
 		}
-		f.watching.Go(func() { w.follow(ctx, &f.Recorder) })
+		crew := f.crews[len(f.crews)-1]
+		joins.Go(func() error { return f.order(crew, first) })
 	}
+	if err := joins.Wait(); err != nil {
+		return err
+	}
+	if err := f.watchAsAdmin(ctx); err != nil {
+		return err
+	}
+	f.inEachCrew(func(c *crewProcess) error { return c.call("Begin", struct{}{}, nil) })
+	ctx, f.stopUpdating = context.WithCancel(ctx)
+	f.updating.Go(func() { f.updateNodes(ctx) })
 	return nil
 }
 
-// Close ends the nodes' calls and connections.
+// order has a crew's nodes join.
+func (f *Fleet) order(crew *crewProcess, first int) (err error) {
+	o := Orders{f.Load, f.Fronts, first, make([]rest.TLSClientConfig, min(nodesPerCrew, f.Nodes-first))}
+	for i := range o.Identities {
+		if o.Identities[i], err = f.NodeTLS(fmt.Sprint(nodePrefix, first+i)); err != nil {
+			return err
+		}
+	}
+	return crew.call("Join", o, nil)
+}
+
+// Flood has the nodes send the rollout's Events until then, and waits for their answers.
+func (f *Fleet) Flood(until time.Time) {
+	f.inEachCrew(func(c *crewProcess) error { return c.call("Flood", until, nil) })
+}
+
+// Take returns all that was seen since the last call.
+func (f *Fleet) Take() record.Sample {
+	f.inEachCrew(func(c *crewProcess) error { return c.exchange(&f.recorder) })
+	sample := f.recorder.Take()
+	for name, tally := range sample.Flows {
+		tally.LongestGap = 0 // Notes do not say when an answer came
+		sample.Flows[name] = tally
+	}
+	return sample
+}
+
+// Close ends the nodes.
 func (f *Fleet) Close() {
-	f.stopWatching()
-	f.writing.Wait()
-	f.watching.Wait()
-	for _, n := range f.nodes {
-		if n != nil {
-			n.transport.CloseIdleConnections()
-		}
+	f.stop()
+	for _, c := range f.crews {
+		_ = c.cmd.Wait() // it was killed
 	}
 }
 
-// named returns nil if the fleet has no such node.
-func (f *Fleet) named(name string) *node {
+// named returns a node's number and its crew, which is nil if the fleet has no such node.
+func (f *Fleet) named(name string) (int, *crewProcess) {
 	i, err := strconv.Atoi(strings.TrimPrefix(name, nodePrefix))
-	if err != nil || i < 0 || i >= len(f.nodes) {
-		return nil
+	if err != nil || i < 0 || i >= f.Nodes {
+		return 0, nil
 	}
-	return f.nodes[i]
+	return i, f.crews[i/nodesPerCrew]
 }
 
 // call returns the context of one call. It outlasts ctx, so that a write's outcome is known when the drill ends.

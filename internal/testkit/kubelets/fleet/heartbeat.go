@@ -25,8 +25,8 @@ const updateTries = 5
 
 // A heartbeat renews a node's Lease as a kubelet does: it updates the copy that it has, and reads the Lease only after a conflict.
 type heartbeat struct {
-	client   coordinationclient.LeaseInterface
-	recorder *record.Recorder
+	client coordinationclient.LeaseInterface
+	notes  *notebook
 
 	lease   *coordinationv1.Lease // the last that an answer held
 	inDoubt []time.Time           // the renewals sent since then, which may have been applied
@@ -43,17 +43,16 @@ func (h *heartbeat) create(ctx context.Context, owner *corev1.Node) (err error) 
 
 // run renews until ctx ends. A renewal's time counts from when it was due, and covers all its tries.
 func (h *heartbeat) run(ctx context.Context, every time.Duration) {
-	flow := h.recorder.Flow(record.Leases)
 	for due := time.Now().Add(rand.N(every)); pause.For(ctx, time.Until(due)) && ctx.Err() == nil; due = due.Add(every) {
-		flow.Offer(1, time.Since(due))
+		h.notes.offer(record.Leases, due)
 		at := due.Truncate(time.Microsecond)
 		err := h.update(ctx, at)
 		for try := 1; err != nil && try < updateTries && ctx.Err() == nil; try++ {
-			h.recorder.Count(RepeatedUpdates, 1)
+			h.notes.count(RepeatedUpdates)
 			err = h.update(ctx, at)
 		}
 		outcome, why := judge(err)
-		flow.Finish(due, outcome, why)
+		h.notes.finish(record.Leases, due, outcome, why)
 	}
 }
 
@@ -66,15 +65,15 @@ func (h *heartbeat) update(ctx context.Context, at time.Time) error {
 	switch {
 	case err == nil:
 		if stored.UID != lease.UID || !renewed(stored).Equal(at) || revision(stored) <= revision(lease) && !renewed(h.lease).Equal(at) {
-			h.recorder.Wrong("the update of the Lease %v was answered with %v", lease, stored)
+			h.notes.wrong("the update of the Lease %v was answered with %v", lease, stored)
 		}
 		h.lease, h.inDoubt = stored, nil
 	case apierrors.IsConflict(err):
 		if len(h.inDoubt) == 0 {
-			h.recorder.Wrong("the Lease %s had a conflict, though every earlier update had been answered", lease.Name)
+			h.notes.wrong("the Lease %s had a conflict, though every earlier update had been answered", lease.Name)
 		}
 		if current, err := h.client.Get(ctx, lease.Name, metav1.GetOptions{}); err == nil {
-			h.check(current)
+			h.check(renewed(current))
 			h.lease, h.inDoubt = current, nil // the others named a version that is gone
 		}
 	case !apierrors.IsTooManyRequests(err):
@@ -83,10 +82,10 @@ func (h *heartbeat) update(ctx context.Context, at time.Time) error {
 	return err
 }
 
-// check takes the result of a linearizable read, which must be the last renewal that was acknowledged, or a later one that is in doubt.
-func (h *heartbeat) check(current *coordinationv1.Lease) {
-	if at := renewed(current); !at.Equal(renewed(h.lease)) && !slices.ContainsFunc(h.inDoubt, at.Equal) {
-		h.recorder.Wrong("the Lease %s holds the renewal of %v, and the last that was acknowledged is of %v", h.lease.Name, at, renewed(h.lease))
+// check takes the renewal found by a linearizable read, which must be the last renewal that was acknowledged, or a later one that is in doubt.
+func (h *heartbeat) check(at time.Time) {
+	if !at.Equal(renewed(h.lease)) && !slices.ContainsFunc(h.inDoubt, at.Equal) {
+		h.notes.wrong("the Lease %s holds the renewal of %v, and the last that was acknowledged is of %v", h.lease.Name, at, renewed(h.lease))
 	}
 }
 

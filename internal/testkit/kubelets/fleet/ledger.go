@@ -26,8 +26,8 @@ func (e *entry) ended(outcome record.Outcome) bool { return e.answered && e.outc
 // A ledger holds every write of one node's Events, and checks what is read against them.
 // It is safe for concurrent use.
 type ledger struct {
-	node     string
-	recorder *record.Recorder
+	node  string
+	notes *notebook
 
 	mu     sync.Mutex
 	events [][]entry // by number, and then by count less one
@@ -58,7 +58,7 @@ func (l *ledger) findLocked(v version) *entry {
 }
 
 func (l *ledger) wrong(v version, what string) {
-	l.recorder.Wrong("write %d of Event %d of %s %s", v.count, v.event, l.node, what)
+	l.notes.wrong("write %d of Event %d of %s %s", v.count, v.event, l.node, what)
 }
 
 func (l *ledger) answer(v version, outcome record.Outcome) {

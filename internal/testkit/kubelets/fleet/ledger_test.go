@@ -29,7 +29,7 @@ func TestTheLedgerJudgesAnEvent(t *testing.T) {
 		"a write comes from nowhere":    {[]record.Outcome{unknown}, nil, 7, "never sent", 0},
 		"the watch passes over a patch": {[]record.Outcome{stored, stored, stored}, []int32{1, 3}, 3, "", 1},
 	} {
-		l := ledger{node: "node-0", recorder: new(record.Recorder)}
+		l := ledger{node: "node-0", notes: new(notebook)}
 		l.answer(l.create(time.Now()), c.answers[0])
 		for _, outcome := range c.answers[1:] {
 			l.answer(l.repeat(0, time.Now()), outcome)
@@ -42,7 +42,7 @@ func TestTheLedgerJudgesAnEvent(t *testing.T) {
 			listed[0] = c.listed
 		}
 		l.audit(listed)
-		wrong := strings.Join(l.recorder.Take().Wrong, "; ")
+		wrong := strings.Join(l.notes.take().Wrong, "; ")
 		if (wrong == "") != (c.wrong == "") || !strings.Contains(wrong, c.wrong) || l.undelivered() != c.owed {
 			t.Errorf("%s: the ledger says %q with %d undelivered, want %q with %d", name, wrong, l.undelivered(), c.wrong, c.owed)
 		}
@@ -51,8 +51,10 @@ func TestTheLedgerJudgesAnEvent(t *testing.T) {
 
 func TestAnEventNamesItsWrite(t *testing.T) {
 	for _, v := range []version{{0, 1}, {17, 4}, {1 << 30, 900}} {
-		if got := versionOf((&node{name: "node-3"}).event("rollout-0", v)); got != v {
-			t.Errorf("the Event of %v names %v", v, got)
+		for _, load := range []Load{{}, {EventsAPI: true}} {
+			if got := versionOf((&node{name: "node-3", load: &load}).event("rollout-0", v)); got != v {
+				t.Errorf("the Event of %v names %v", v, got)
+			}
 		}
 	}
 }

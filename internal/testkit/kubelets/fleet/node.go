@@ -13,47 +13,58 @@ import (
 	utilnet "k8s.io/apimachinery/pkg/util/net"
 	coordinationclient "k8s.io/client-go/kubernetes/typed/coordination/v1"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
+	eventsclient "k8s.io/client-go/kubernetes/typed/events/v1"
 	"k8s.io/client-go/rest"
 	"k8s.io/client-go/transport"
-
-	"example.com/keyspace.git/internal/testkit/drill/record"
 )
 
 // A node is one kubelet.
 type node struct {
 	name      string
-	recorder  *record.Recorder
-	transport *http.Transport
+	load      *Load
+	notes     *notebook
+	events    rest.Interface
 	core      *coreclient.CoreV1Client
 	heartbeat heartbeat
 	ledger    ledger
-	notReady  atomic.Bool
 	// The marks of the last update of its Node that was acknowledged, and of the last that its watch brought.
 	markStored, markSeen atomic.Int64
 }
 
-func connect(name string, cluster Cluster, recorder *record.Recorder) (*node, error) {
-	identity, err := cluster.NodeTLS(name)
+func (c *Crew) connect(name string, identity rest.TLSClientConfig) (*node, error) {
+	secured, err := rest.TLSConfigFor(&rest.Config{TLSClientConfig: identity})
 	if err != nil {
 		return nil, err
 	}
-	n := &node{name: name, recorder: recorder, ledger: ledger{node: name, recorder: recorder}}
-	n.transport = utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: identity, DialContext: cluster.dial})
-	client := &http.Client{Transport: transport.NewUserAgentRoundTripper("kubelet/drill", n.transport)}
-	config := &rest.Config{Host: "https://" + cluster.Fronts[0], QPS: -1, ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf}}
+	config := &rest.Config{Host: "https://" + c.Fronts[0], QPS: -1, ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf}}
+	if c.JSON {
+		config.ContentType = runtime.ContentTypeJSON
+	}
+	if c.HTTP1 {
+		secured.NextProtos = []string{"http/1.1"}
+	}
+	n := &node{name: name, load: &c.Load, notes: &c.notes, ledger: ledger{node: name, notes: &c.notes}}
+	client := &http.Client{Transport: transport.NewUserAgentRoundTripper("kubelet/drill", utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: c.dial}))}
 	if n.core, err = coreclient.NewForConfigAndClient(config, client); err != nil {
 		return nil, err
+	}
+	if n.events = n.core.RESTClient(); c.EventsAPI {
+		events, err := eventsclient.NewForConfigAndClient(config, client)
+		if err != nil {
+			return nil, err
+		}
+		n.events = events.RESTClient()
 	}
 	coordination, err := coordinationclient.NewForConfigAndClient(config, client)
 	if err != nil {
 		return nil, err
 	}
-	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), recorder: recorder}
+	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), notes: n.notes}
 	return n, nil
 }
 
 // dial stands for a load balancer: it connects to any front that accepts.
-func (c Cluster) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+func (c *Crew) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 	for _, i := range rand.Perm(len(c.Fronts)) {
 		if conn, err = new(net.Dialer).DialContext(ctx, network, c.Fronts[i]); err == nil {
 			break
@@ -80,7 +91,7 @@ func (n *node) watches() []*watcher {
 	return []*watcher{
 		{start: n.core.Nodes().Watch, selector: "metadata.name=" + n.name, see: n.seeNode},
 		{start: n.core.Pods("").Watch, selector: "spec.nodeName=" + n.name, see: func(pod metav1.Object) {
-			n.recorder.Wrong("%s was told of the pod %s, which nobody made", n.name, pod.GetName())
+			n.notes.wrong("%s was told of the pod %s, which nobody made", n.name, pod.GetName())
 		}},
 	}
 }

@@ -21,16 +21,16 @@ const (
 
 // updateNodes marks Nodes at random, to show that their kubelets' watches are alive.
 func (f *Fleet) updateNodes(ctx context.Context) {
-	flow := f.Recorder.Flow(NodeUpdates)
+	flow := f.recorder.Flow(NodeUpdates)
 	for pause.For(ctx, updateEvery) {
-		n, now := f.nodes[rand.IntN(len(f.nodes))], time.Now()
+		name, now := fmt.Sprint(nodePrefix, rand.IntN(f.Nodes)), time.Now()
 		flow.Offer(1, 0)
 		patch := fmt.Appendf(nil, `{"metadata":{"annotations":{%q:"%d"}}}`, markAnnotation, now.UnixNano())
 		ctx, cancel := call(ctx)
-		_, err := f.Admin.CoreV1().Nodes().Patch(ctx, n.name, types.MergePatchType, patch, metav1.PatchOptions{})
+		_, err := f.Admin.CoreV1().Nodes().Patch(ctx, name, types.MergePatchType, patch, metav1.PatchOptions{})
 		cancel()
-		if err == nil {
-			n.markStored.Store(now.UnixNano())
+		if node, c := f.named(name); err == nil {
+			c.tell(&c.news.Marks, Sighting{Node: node, Number: now.UnixNano()})
 		}
 		outcome, why := judge(err)
 		flow.Finish(now, outcome, why)
@@ -41,10 +41,10 @@ func (n *node) seeNode(object metav1.Object) {
 	mark, _ := strconv.ParseInt(object.GetAnnotations()[markAnnotation], 10, 64) // 0 before the first update
 	switch before := n.markSeen.Swap(mark); {
 	case object.GetName() != n.name:
-		n.recorder.Wrong("the watch of %s brought %s", n.name, object.GetName())
+		n.notes.wrong("the watch of %s brought %s", n.name, object.GetName())
 	case mark < before:
-		n.recorder.Wrong("the watch of %s went back to an older version", n.name)
+		n.notes.wrong("the watch of %s went back to an older version", n.name)
 	case mark > before:
-		n.recorder.Flow(NodeUpdates).Deliver(time.Since(time.Unix(0, mark)))
+		n.notes.deliver(NodeUpdates, time.Since(time.Unix(0, mark)))
 	}
 }

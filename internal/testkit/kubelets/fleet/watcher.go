@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -27,16 +28,27 @@ type watcher struct {
 	version string // to resume from
 }
 
+// keepWatching opens the watches, and keeps them open in the background until ctx ends.
+func keepWatching(ctx context.Context, count func(name string), watches ...*watcher) error {
+	for _, w := range watches {
+		if err := w.open(ctx); err != nil {
+			return fmt.Errorf("open a watch: %w", err)
+		}
+		go w.follow(ctx, count)
+	}
+	return nil
+}
+
 func (w *watcher) open(ctx context.Context) (err error) {
 	w.stream, err = w.start(ctx, metav1.ListOptions{FieldSelector: w.selector, ResourceVersion: w.version, AllowWatchBookmarks: true})
 	return err
 }
 
 // follow reads the open watch, and resumes it whenever it breaks, until ctx ends.
-func (w *watcher) follow(ctx context.Context, recorder *record.Recorder) {
+func (w *watcher) follow(ctx context.Context, count func(name string)) {
 	for {
 		if err := w.read(); apierrors.IsResourceExpired(err) {
-			recorder.Count(record.Relists, 1)
+			count(record.Relists)
 			if w.version = ""; w.once {
 				return
 			}
@@ -46,7 +58,7 @@ func (w *watcher) follow(ctx context.Context, recorder *record.Recorder) {
 				return
 			}
 		}
-		recorder.Count(record.WatchBreaks, 1)
+		count(record.WatchBreaks)
 	}
 }
 

@@ -4,9 +4,9 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"net"
 	"os"
@@ -37,10 +37,11 @@ func newAuthority(name, file string) (_ *authority, err error) {
 	return a, writeCertificate(file, a.certificate)
 }
 
-func (a *authority) issue(user string, groups ...string) (tls.Certificate, error) {
+// issue returns a certificate and its key, in PEM.
+func (a *authority) issue(user string, groups ...string) (certificate, keyText []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
-		return tls.Certificate{}, err
+		return nil, nil, err
 	}
 	signed, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
 		Subject:   pkix.Name{CommonName: user, Organization: groups},
@@ -49,21 +50,21 @@ func (a *authority) issue(user string, groups ...string) (tls.Certificate, error
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
 		IPAddresses: []net.IP{net.ParseIP(loopback)},
 	}, a.certificate, &key.PublicKey, a.key)
-	return tls.Certificate{Certificate: [][]byte{signed}, PrivateKey: key}, err
+	if err != nil {
+		return nil, nil, err
+	}
+	keyText, err = keyutil.MarshalPrivateKeyToPEM(key)
+	return pem.EncodeToMemory(&pem.Block{Type: cert.CertificateBlockType, Bytes: signed}), keyText, err
 }
 
 // issueFiles writes path.crt and path.key.
 func (a *authority) issueFiles(path, user string, groups ...string) (pair, error) {
-	issued, err := a.issue(user, groups...)
-	if err != nil {
-		return pair{}, err
-	}
-	key, err := keyutil.MarshalPrivateKeyToPEM(issued.PrivateKey)
+	certificate, key, err := a.issue(user, groups...)
 	if err != nil {
 		return pair{}, err
 	}
 	files := pair{path + ".crt", path + ".key"}
-	return files, errors.Join(writeCertificate(files.cert, &x509.Certificate{Raw: issued.Certificate[0]}), os.WriteFile(files.key, key, 0o600))
+	return files, errors.Join(os.WriteFile(files.cert, certificate, 0o600), os.WriteFile(files.key, key, 0o600))
 }
 
 func writeCertificate(file string, certificate *x509.Certificate) error {

@@ -10,8 +10,11 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
 
-// Nodes is the role of this process, which plays the kubelets.
-const Nodes Role = "nodes"
+// Nodes is the role of the processes that play kubelets, and Administrator that of this one.
+const (
+	Nodes         Role = "nodes"
+	Administrator Role = "administrator"
+)
 
 // A Meter reads the CPU time and the memory of the processes that ran when it was made.
 // Where there is no /proc it sees none.
@@ -21,8 +24,11 @@ type Meter struct {
 }
 
 // Meter returns a Meter that counts from now.
-func (p *Plane) Meter(ctx context.Context) (*Meter, error) {
-	m := &Meter{roles: map[int]Role{os.Getpid(): Nodes}, used: map[int]float64{}}
+func (p *Plane) Meter(ctx context.Context, nodes []int) (*Meter, error) {
+	m := &Meter{roles: map[int]Role{os.Getpid(): Administrator}, used: map[int]float64{}}
+	for _, pid := range nodes {
+		m.roles[pid] = Nodes
+	}
 	for _, process := range p.processes.started {
 		m.roles[process.Pid], m.roles[process.worker()] = process.role, process.role
 	}

@@ -4,8 +4,6 @@ package plane
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +13,7 @@ import (
 	"strconv"
 
 	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/host"
 )
@@ -105,11 +104,9 @@ func (p *Plane) Stop() error {
 }
 
 // NodeTLS issues a kubelet's certificate.
-func (p *Plane) NodeTLS(node string) (*tls.Config, error) {
-	certificate, err := p.authority.issue("system:node:"+node, "system:nodes")
-	roots := x509.NewCertPool()
-	roots.AddCert(p.authority.certificate)
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: roots, ServerName: loopback}, err
+func (p *Plane) NodeTLS(node string) (rest.TLSClientConfig, error) {
+	certificate, key, err := p.authority.issue("system:node:"+node, "system:nodes")
+	return rest.TLSClientConfig{CAFile: p.authority.file, CertData: certificate, KeyData: key, ServerName: loopback}, err
 }
 
 func (p *Plane) path(name string) string { return filepath.Join(p.dir, name) }
