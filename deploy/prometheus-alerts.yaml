@@ -96,3 +96,11 @@ groups:
         annotations:
           summary: No backup has been finished for over a day
           runbook: docs/monitoring.md#keyspacebackupold
+
+      - alert: KeyspaceArchiveBehind
+        expr: 60 < time() - max by (shard) (max_over_time(keyspace_replica_archived_timestamp_seconds[1d])) < 86400
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: The continuous backup of {{ $labels.shard }} is {{ $value | humanizeDuration }} old
+          runbook: docs/monitoring.md#keyspacearchivebehind

@@ -19,9 +19,6 @@ func exactArgs(n int) cobra.PositionalArgs {
 	}
 }
 
-// onePath is exactArgs(1) for a file or directory.
-var onePath = cobra.MatchAll(exactArgs(1), func(_ *cobra.Command, args []string) error { return checkLocalPath(args[0]) })
-
 // pathFlags name the flags, of any command, that take a file or directory.
 var pathFlags = []string{"dir", "config", "cluster", "out", "json", "html"}
 

@@ -6,13 +6,26 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/keyspace.git/internal/commands/archive"
 	"example.com/keyspace.git/internal/commands/backup"
-	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 func backupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory", Args: onePath}
-	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
+	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory, once or continuously", Args: exactArgs(1)}
+	cluster, follow := addClusterFlags(cmd), addFollowFlags(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if err := follow.check(cmd, args[0]); err != nil {
+			return err
+		}
+		client, err := cluster.open()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if follow.on {
+			return follow.run(cmd, cluster, client, args[0])
+		}
 		files, err := client.BulkFiles(args[0])
 		if err != nil {
 			return err
@@ -24,15 +37,26 @@ func backupCommand() *cobra.Command {
 			cmd.PrintErrln("The backup is whole, but no supervisor took note of it, so the alert on old backups does not count it.")
 		}
 		return nil
-	})
+	}
+	return cmd
 }
 
 func verifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify DIRECTORY",
-		Short: "Check that a backup is whole and can be loaded",
-		Args:  onePath,
+		Short: "Check that a backup, or the archive of a continuous one, is whole and can be loaded",
+		Args:  exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if isArchive(args[0]) {
+				s, err := archive.At(args[0], disk.OS())
+				if err != nil {
+					return err
+				}
+				return archive.Verify(cmd.Context(), s, cmd.OutOrStdout())
+			}
+			if err := checkLocalPath(args[0]); err != nil {
+				return err
+			}
 			return backup.Verify(cmd.Context(), args[0], cmd.OutOrStdout())
 		},
 	}
@@ -45,6 +69,9 @@ func addRestoreFlags(cmd *cobra.Command, use func(dir string, empty []string)) {
 	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(value string) error {
 		dir = value
 		use(dir, empty)
+		if isArchive(dir) && !archive.InBucket(dir) {
+			return errors.New("it is the archive of a continuous backup: make a backup of the moment that you want with `keyspace extract`, and restore that")
+		}
 		return checkLocalPath(dir)
 	})
 	cmd.Flags().Func("restore-empty", "with --restore, start these `shards`, which the backup lacks, with no keys", func(names string) error {

@@ -82,6 +82,7 @@ var mayImport = map[string]string{
 	"change":      "host split traffic",
 	"repair":      "adminapi",
 	"backup":      "repair",
+	"archive":     "backup",
 	"migrate":     "adminapi livecopy",
 	"tenants":     "adminapi purge",
 	"drill":       "host purge rpc",

@@ -49,6 +49,8 @@ func rootCommand() *cobra.Command {
 		recoverCommand(),
 		backupCommand(),
 		verifyCommand(),
+		extractCommand(),
+		listCommand(),
 		processCommand(topology.ReplicaKind, runReplica),
 		processCommand(topology.RouterKind, runRouter),
 		drillCommand(),

@@ -42,7 +42,8 @@ type Cluster struct {
 	Executable string
 	Dir        string
 	Port       int
-	ConfigFile string // empty for the default layout
+	ConfigFile string   // empty for the default layout
+	Env        []string // more variables for Run and Spawn
 
 	t        testing.TB
 	options  Options
@@ -140,7 +141,7 @@ func (c *Cluster) KillAll() {
 
 // Run runs a command of the program to its end, and returns all that it printed.
 func (c *Cluster) Run(args ...string) (string, error) {
-	out, err := exec.Command(c.Executable, args...).CombinedOutput()
+	out, err := c.command(c.Executable, args...).CombinedOutput()
 	return string(out), err
 }
 

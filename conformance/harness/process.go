@@ -29,7 +29,7 @@ func (c *Cluster) Spawn(argv ...string) *Process {
 	output, err := os.OpenFile(c.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	c.must(err)
 	defer output.Close()
-	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
+	p := &Process{cmd: c.command(argv[0], argv[1:]...), done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = output, output
 	c.must(p.cmd.Start())
 	go func() {
@@ -38,6 +38,12 @@ func (c *Cluster) Spawn(argv ...string) *Process {
 	}()
 	c.t.Cleanup(p.kill)
 	return p
+}
+
+func (c *Cluster) command(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.Env = append(os.Environ(), c.Env...)
+	return cmd
 }
 
 // Signal sends a signal, unless the process has ended.

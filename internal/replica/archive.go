@@ -21,29 +21,40 @@ const archiveWithin = time.Second
 
 // A MomentRequest is the body of POST /moment. The answer is a state.Moment at or after the Mark.
 type MomentRequest struct {
+	Replica string `json:"replica"` // that is meant
 	Mark
-	Archived time.Time `json:"archived"` // the latest time to which the shard can be restored, for the metric
+	Archived int64 `json:"archived"` // for the metric: the latest time to which the shard can be restored, in Unix milliseconds, or 0
 }
 
 // A HistoryRequest is the body of POST /history. The answer is in chunks: the answer to OpDictionaries,
 // then the events of the ranges from one revision through another or somewhat past it, and then an empty one.
 type HistoryRequest struct {
-	From         int64               `json:"from"`
-	Through      int64               `json:"through"`
-	Ranges       []shardapi.KeyRange `json:"ranges"`
-	Dictionaries []packing.ID        `json:"dictionaries"` // that the asker holds
+	Replica        string              `json:"replica"` // that is meant
+	EvenFromLeader bool                `json:"even_from_leader"`
+	From           int64               `json:"from"`
+	Through        int64               `json:"through"`
+	Ranges         []shardapi.KeyRange `json:"ranges"`
+	Dictionaries   []packing.ID        `json:"dictionaries"` // that the asker holds
 }
 
-// HistoryGone is in the refusal of a HistoryRequest that no replica will answer.
-const HistoryGone = "the shard no longer holds the changes"
+// These are in the refusals of a HistoryRequest that no replica will answer, and of one that is for a follower.
+const (
+	HistoryGone = "the shard no longer holds the changes"
+	Leads       = "this replica leads"
+)
+
+var errOtherReplica = errors.New("another replica has its address now")
 
 func (c *core) serveMoment(w http.ResponseWriter, r *http.Request) error {
 	var request MomentRequest
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
 		return err
 	}
-	if !request.Archived.IsZero() {
-		c.metrics.archived.Set(float64(request.Archived.UnixMilli()) / 1000)
+	if request.Replica != c.ID {
+		return errOtherReplica
+	}
+	if request.Archived != 0 {
+		c.metrics.archived.Set(float64(request.Archived) / 1000)
 	}
 	if err := c.awaitMark(r.Context(), request.Mark, archiveWithin); err != nil {
 		return err
@@ -60,6 +71,12 @@ func (c *core) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	var request HistoryRequest
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
 		return err
+	}
+	if request.Replica != c.ID {
+		return errOtherReplica
+	}
+	if !request.EvenFromLeader && c.status().Role == RoleLeader {
+		return errors.New(Leads)
 	}
 	// No two histories have a revision in common but with the same changes, so the replica's own will do.
 	if err := c.awaitMark(r.Context(), Mark{History: c.status().History, Revision: request.Through}, archiveWithin); err != nil {

@@ -67,8 +67,8 @@ func (d *Draft) save(name string, write func(io.Writer) error) error {
 	return Save(d.files, filepath.Join(d.dir, name), write)
 }
 
-// Write saves a store as the state of the shard with like's name and keys, and returns its entry for the manifest.
-func (d *Draft) Write(like Shard, store *state.Store) (Shard, error) {
+// Add saves a store as the state of the shard with like's name and keys.
+func (d *Draft) Add(like Shard, store *state.Store) error {
 	saved, hash, snapshot := Shard{Name: like.Name, Owns: like.Owns, StateSummary: replica.Summarize(store.Stats())}, sha256.New(), store.Snapshot()
 	defer snapshot.Close()
 	err := d.save(saved.file(), func(w io.Writer) error {
@@ -79,15 +79,16 @@ func (d *Draft) Write(like Shard, store *state.Store) (Shard, error) {
 	info, missing := os.Stat(filepath.Join(d.dir, saved.file()))
 	if err = cmp.Or(err, missing); err == nil {
 		saved.Bytes, saved.SHA256 = info.Size(), hex.EncodeToString(hash.Sum(nil))
+		d.Shards = append(d.Shards, saved)
 	}
-	return saved, err
+	return err
 }
 
-// WriteEmpty is Write for a shard that is to start with no keys.
-func (d *Draft) WriteEmpty(shard *topology.Shard) (Shard, error) {
+// AddEmpty is Add for a shard that is to start with no keys.
+func (d *Draft) AddEmpty(shard *topology.Shard) error {
 	empty := state.New()
 	defer empty.Close()
-	return d.Write(Shard{Name: shard.Name, Owns: ownedKeys(shard)}, empty)
+	return d.Add(Shard{Name: shard.Name, Owns: ownedKeys(shard)}, empty)
 }
 
 // A Setting is what a backup says of its cluster, apart from the data.
