@@ -128,6 +128,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [moving-in-and-out](moving-in-and-out.md): Import and export need only a short freeze.
 - [one-live-copier](one-live-copier.md): Split, import and export share one copier.
 - [what-import-did-not-check](what-import-did-not-check.md): An import must distrust a lagging member.
+- [continuous-backup](continuous-backup.md): An archive has full copies and each second's changes, in a chain that its names spell out.
 - [alerts-seen-to-fire](alerts-seen-to-fire.md): The alerts were evaluated by a real Prometheus.
 
 ## Checks and reviews
