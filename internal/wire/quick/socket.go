@@ -124,11 +124,11 @@ func (t *transfer) call(move func(fd uintptr, p []byte) (int, error), fd uintptr
 	return true
 }
 
-func (s *Socket) readStep(fd uintptr) bool { return s.in.call(readNow, fd) }
+func (s *Socket) readStep(fd uintptr) bool { return s.in.call(ReadNow, fd) }
 
 func (s *Socket) writeStep(fd uintptr) bool {
 	for len(s.out.left) > 0 && s.out.err == nil {
-		if !s.out.call(writeNow, fd) {
+		if !s.out.call(WriteNow, fd) {
 			return s.hurried
 		}
 	}
