@@ -18,6 +18,6 @@ type Access struct {
 func (c *core) access(stats state.Stats) Access {
 	return Access{
 		MoveState: stats.MoveState, Owned: stats.Owned, UsedBytes: stats.Used(), UnpackedBytes: stats.Unpacked(),
-		DiskFull: c.freeing.full.Load(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full(),
+		DiskFull: c.gauge.full.Load(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full(),
 	}
 }

@@ -78,7 +78,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	snapshot, err := c.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
+	snapshot, err := c.saver.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
 	if err != nil {
 		return errors.New("this replica is applying nothing")
 	}

@@ -10,7 +10,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -49,8 +48,8 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
 	p.unwritable.Store(c)
 	defer p.unwritable.Store(nil)
-	defer c.closeState(ctx)
-	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, c.sweeper.finishLoop, func() {
+	defer func() { c.saver.closeState(ctx, c.endedAt) }()
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.saver.shrinkLoop, c.sweeper.finishLoop, func() {
 		for c.await(time.After(reopenEvery)) {
 			if damage := log.CheckFiles(); damage != nil {
 				c.fail(damage)
@@ -59,19 +58,6 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 			}
 		}
 	})
-}
-
-// shrinkLoop replaces the log of a replica that awaits room with a snapshot, if that is much smaller.
-func (c *core) shrinkLoop() {
-	for wait := reopenEvery; c.await(time.After(wait)); {
-		if c.replayed() && c.snapshotDue() {
-			// With no new entries, no compaction's grace would end.
-			if err := c.replaceFiles((*state.Store).CompactedSnapshot, c.log.SaveSnapshotToFree); err != nil && c.ctx.Err() == nil {
-				c.Log.Warn("could not save a snapshot", "error", err)
-			}
-			wait = snapshotRetryAfter
-		}
-	}
 }
 
 // othersHoldAll reports whether a majority without this replica, whose log is closed, holds all the data.

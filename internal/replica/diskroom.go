@@ -90,10 +90,25 @@ func (r diskRoom) append(b []byte) []byte {
 	return codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot), r.stuck)
 }
 
-// measureDisk returns the replica's room, and about the size of a snapshot of its keys alone.
-func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
-	stats, sizes := c.store.Load().Stats(), c.log.Sizes()
-	free, _ := c.files.Free(c.DataDir) // on an error, assume that nothing is free
+// A diskGauge measures the room on a replica's disk, which depends on how its snapshots have lately fared.
+type diskGauge struct {
+	*opening
+	saving    atomic.Bool  // a snapshot is being saved, and the last did not fail
+	hopefulAt atomic.Int64 // when one was last saved, or the disk needed none
+	full      atomic.Bool  // as of the last refresh
+	failed    bool         // the last snapshot; freeBy alone uses this
+}
+
+func newDiskGauge(o *opening) *diskGauge {
+	g := &diskGauge{opening: o}
+	g.hopefulAt.Store(int64(o.now()))
+	return g
+}
+
+// measure returns the replica's room, and about the size of a snapshot of its keys alone.
+func (g *diskGauge) measure() (room diskRoom, keyBytes int64) {
+	stats, sizes := g.store.Load().Stats(), g.log.Sizes()
+	free, _ := g.files.Free(g.DataDir) // on an error, assume that nothing is free
 	// A snapshot is no larger than the files that it replaces, unless writes have copied values.
 	replaced := sizes.Snapshot + sizes.SinceSnapshot
 	keyBytes = min(stats.Used(), replaced)
@@ -102,26 +117,27 @@ func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
 		next = min(stats.Used()+stats.HistoryBytes, replaced)
 	}
 	return diskRoom{
-		open: (free-c.diskReserve.floor)/c.diskReserve.mates - next, freeable: sizes.Total - keyBytes + 2*(next-keyBytes), snapshot: next,
-		stuck: !c.freeing.saving.Load() && (free-c.diskReserve.saved < keyBytes || c.now()-time.Duration(c.freeing.hopefulAt.Load()) > freeWithin),
+		open: (free-g.diskReserve.floor)/g.diskReserve.mates - next, freeable: sizes.Total - keyBytes + 2*(next-keyBytes), snapshot: next,
+		stuck: !g.saving.Load() && (free-g.diskReserve.saved < keyBytes || g.now()-time.Duration(g.hopefulAt.Load()) > freeWithin),
 	}, keyBytes
 }
 
-// freeing is how a replica's snapshots have lately fared.
-type freeing struct {
-	saving    atomic.Bool  // one is being saved, and the last did not fail
-	hopefulAt atomic.Int64 // when one was last saved, or the disk needed none
-	full      atomic.Bool  // as the disk was last measured
-	failed    bool         // the last one; by alone uses this
+// refresh measures the room, and remembers what that says of the disk.
+func (g *diskGauge) refresh() diskRoom {
+	room, _ := g.measure()
+	if g.full.Store(room.full()); !room.exhausted() {
+		g.hopefulAt.Store(int64(g.now()))
+	}
+	return room
 }
 
-// by runs save, and notes how it goes.
-func (f *freeing) by(save func() error, now func() time.Duration) error {
-	f.saving.Store(!f.failed)
-	defer f.saving.Store(false)
+// freeBy runs save, and notes how it goes.
+func (g *diskGauge) freeBy(save func() error) error {
+	g.saving.Store(!g.failed)
+	defer g.saving.Store(false)
 	err := save()
-	if f.failed = err != nil; !f.failed {
-		f.hopefulAt.Store(int64(now()))
+	if g.failed = err != nil; !g.failed {
+		g.hopefulAt.Store(int64(g.now()))
 	}
 	return err
 }
@@ -129,10 +145,7 @@ func (f *freeing) by(save func() error, now func() time.Duration) error {
 // shareDiskRoom tells the other replicas if this one's disk is short of room, and reports whether any replica's is.
 // An unhealthy replica says nothing: it cannot free space, and must not hold the others back.
 func (c *core) shareDiskRoom() (short bool) {
-	room, _ := c.measureDisk()
-	if c.freeing.full.Store(room.full()); !room.exhausted() {
-		c.freeing.hopefulAt.Store(int64(c.now()))
-	}
+	room := c.gauge.refresh()
 	c.mu.Lock()
 	if c.role.healthy && !room.ample() {
 		c.account.disks.note(c.self.RaftID, room, c.now())

@@ -23,7 +23,7 @@ func TestHistoryLastsFiveMinutesWhileThereIsRoom(t *testing.T) {
 		{"events", 5 << 20, 1 << 30, 40 * time.Second, 20 * time.Second, leanHistoryAge},
 	} {
 		share := func() Share { return Share{BudgetBytes: c.budget, HistoryBytes: 1 << 20} }
-		leader := &core{account: &account{}, process: &process{self: topology.Default(2379).Shard(c.shard).Replicas[0], Options: Options{Share: share}}}
+		leader := &core{account: &account{}, opening: opening{process: &process{self: topology.Default(2379).Shard(c.shard).Replicas[0], Options: Options{Share: share}}}}
 		put := shardapi.Command{Op: shardapi.OpPut, Body: etcdwire.AppendBytes(etcdwire.AppendBytes(nil, 1, []byte("key")), 2, make([]byte, c.perSecond))}
 		store := state.New()
 		for now := time.Second; now <= c.run; now += time.Second {

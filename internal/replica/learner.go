@@ -30,10 +30,13 @@ const (
 
 // A learner finds dictionaries for a leader to add.
 type learner struct {
+	*opening
 	writes  atomic.Int64 // proposed since it last looked
 	wake    chan struct{}
 	learned atomic.Pointer[packing.Dictionary] // for the next entry, or nil
 }
+
+func newLearner(o *opening) *learner { return &learner{opening: o, wake: make(chan struct{}, 1)} }
 
 // count notes a proposed entry. A large one may be a load, with many values in one write, so it counts by its size.
 func (l *learner) count(writes, bytes int) {
@@ -43,38 +46,38 @@ func (l *learner) count(writes, bytes int) {
 	}
 }
 
-// learnLoop has the leader add a dictionary whenever a new one would pack the shard's writes better.
-func (c *core) learnLoop() {
+// loop has the leader add a dictionary whenever a new one would pack the shard's writes better.
+func (l *learner) loop() {
 	var lookedAt, dueAt time.Duration
 	var highestRate float64 // of writes; halved whenever a full sample is learned from
-	for l := &c.learner; c.await(time.After(learnLookEvery)); {
+	for l.await(time.After(learnLookEvery)) {
 		select {
 		case <-l.wake:
-		case <-c.ctx.Done():
+		case <-l.ctx.Done():
 			return
 		}
-		now := c.now()
+		now := l.now()
 		rate := float64(l.writes.Swap(0)) / (now - lookedAt).Seconds()
 		flood := rate > floodFactor*highestRate
 		lookedAt, highestRate = now, max(highestRate, rate)
 		switch {
 		case flood:
-			c.learn(quickSampleBytes)
-			dueAt = min(dueAt, c.now()+time.Second)
+			l.learn(quickSampleBytes)
+			dueAt = min(dueAt, l.now()+time.Second)
 		case now >= dueAt:
-			c.learn(mostSampleBytes)
-			dueAt, highestRate = c.now()+min(learnDuty*(c.now()-now), longestLearnPause), max(rate, highestRate/2)
+			l.learn(mostSampleBytes)
+			dueAt, highestRate = l.now()+min(learnDuty*(l.now()-now), longestLearnPause), max(rate, highestRate/2)
 		}
 	}
 }
 
-func (c *core) learn(sampleBytes int) {
+func (l *learner) learn(sampleBytes int) {
 	threads.Widen()
-	store := c.store.Load()
+	store := l.store.Load()
 	held := store.Dictionaries()
 	if d := betterDictionary(store.Sample(sampleBytes), held.Find(store.Stats().Dictionary), len(held)); d != nil {
-		c.Log.Info("learned a dictionary", "bytes", len(d.Bytes()))
-		c.learner.learned.Store(d)
+		l.Log.Info("learned a dictionary", "bytes", len(d.Bytes()))
+		l.learned.Store(d)
 	}
 }
 

@@ -148,10 +148,10 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 				if m.Raft.GetType() == raftpb.MsgVoteResp && m.History == n.History {
 					c.noteElectorLocked(claim)
 				}
-				c.relays.Heard(m.Raft, c.now())
+				c.relayer.planner.Heard(m.Raft, c.now())
 				n.Step(m)
 			}
-			toRelay = c.passOnLocked(toRelay)
+			toRelay = c.relayer.passOn(n, toRelay, func() { c.sendBeaconsLocked(true) })
 			lo, hi = n.Unsent(from)
 		})
 		if wasBehind || lo < hi {

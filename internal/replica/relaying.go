@@ -11,20 +11,32 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 )
 
-// sendLocked sends a message to a peer, by way of another if that spares this machine's link.
-// Stripes need no relay, since their leaders are spread.
-func (c *core) sendLocked(to *peer, m consensus.Message) {
+// A relayer is a replica's part in what package relay describes, as a leader and as a follower. All but its loop needs the core's lock.
+type relayer struct {
+	*opening
+	peers   map[uint64]*peer // the core's
+	planner relay.Planner
+	jobs    *mailbox[relayJob]
+	until   time.Duration // until when beacons say that this follower relays
+}
+
+func newRelayer(o *opening, peers map[uint64]*peer) *relayer {
+	return &relayer{opening: o, peers: peers, jobs: newMailbox[relayJob]()}
+}
+
+// send sends a message to a peer, by way of another if it may and that spares this machine's link.
+func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 	var via uint64
-	if c.self.Shard.Class.Policy().Floods && c.stripe == nil {
-		via = c.relays.Route(m.Raft, c.now(), func(id uint64) bool { return c.peers[id] != nil && c.peers[id].conn != nil })
+	if mayRelay {
+		via = r.planner.Route(m.Raft, r.now(), func(id uint64) bool { return r.peers[id] != nil && r.peers[id].conn != nil })
 	}
 	if via == 0 {
 		to.conn.Send(frameMessage, m.Append)
 		return
 	}
 	m.Raft = relay.Strip(m.Raft)
-	c.metrics.relayed.Add(float64(len(m.Raft.GetEntries())))
-	c.peers[via].conn.Send(frameRelay, m.Append)
+	r.metrics.relayed.Add(float64(len(m.Raft.GetEntries())))
+	r.peers[via].conn.Send(frameRelay, m.Append)
 }
 
 // A relayJob is a leader's stripped append, and the last of its entries: those that are not in the log yet.
@@ -34,37 +46,33 @@ type relayJob struct {
 	unsynced []*raftpb.Entry
 }
 
-// passOnLocked starts to relay appends, in order, and returns those whose entries have yet to arrive.
-func (c *core) passOnLocked(appends []consensus.Message) []consensus.Message {
+// passOn starts to relay appends, in order, and returns those whose entries have yet to arrive.
+// On taking up the role it calls announce, so that routers take their feeds elsewhere before those fill this machine's link.
+func (r *relayer) passOn(n *consensus.Node, appends []consensus.Message, announce func()) []consensus.Message {
 	for ; len(appends) > 0; appends = appends[1:] {
 		m := appends[0]
-		unsynced, arrived := c.node.Unsynced(m.Raft.GetIndex()+1, relay.Last(m.Raft)+1)
+		unsynced, arrived := n.Unsynced(m.Raft.GetIndex()+1, relay.Last(m.Raft)+1)
 		if !arrived {
 			break
 		}
-		if to := c.peers[m.Raft.GetTo()]; to != nil && to.conn != nil && m.History == c.node.History {
-			c.relayJobs.put(relayJob{m, to.conn, unsynced})
-			c.announceRelayingLocked()
+		if to := r.peers[m.Raft.GetTo()]; to != nil && to.conn != nil && m.History == n.History {
+			r.jobs.put(relayJob{m, to.conn, unsynced})
+			now, until := r.now(), r.until
+			if r.until = now + time.Second; now >= until {
+				announce()
+			}
 		}
 	}
 	return appends
 }
 
-// announceRelayingLocked has routers take their feeds elsewhere, before those fill this machine's link.
-func (c *core) announceRelayingLocked() {
-	now, until := c.now(), c.relaysUntil
-	if c.relaysUntil = now + time.Second; now >= until {
-		c.sendBeaconsLocked(true)
-	}
-}
-
-// relayLoop may read the disk, which must not hold up this replica's own appends. What it cannot fill in is lost, and Raft sends it again.
-func (c *core) relayLoop() {
-	for jobs := range c.relayJobs.batches(c.ctx) {
+// loop may read the disk, which must not hold up this replica's own appends. What it cannot fill in is lost, and Raft sends it again.
+func (r *relayer) loop() {
+	for jobs := range r.jobs.batches(r.ctx) {
 		for _, job := range jobs {
 			var synced []*raftpb.Entry
 			if lo, hi := job.Raft.GetIndex()+1, relay.Last(job.Raft)+1-uint64(len(job.unsynced)); lo < hi {
-				synced, _ = c.log.Entries(lo, hi, math.MaxUint64)
+				synced, _ = r.log.Entries(lo, hi, math.MaxUint64)
 			}
 			if relay.Fill(job.Raft, append(synced, job.unsynced...)) {
 				job.to.Send(frameRelayed, job.Append)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -37,6 +38,22 @@ const (
 	nudgeEvery         = 500 * time.Millisecond // since no entry comes without a quorum, or to a full disk
 )
 
+// A saver decides when the state is worth saving as a snapshot, and saves it. It also replaces lost files: see lostfiles.go.
+type saver struct {
+	*opening
+	gauge *diskGauge
+	drive driver
+	// Only the applier may take a snapshot. It looks for an order after each round of its jobs.
+	orders    chan snapshotOrder
+	applyJobs *mailbox[applyJob]
+	// bookkeepingBytes is what the last snapshot had beyond keys and values, such as leases and directives. The next will hardly free it.
+	bookkeepingBytes atomic.Int64
+}
+
+func newSaver(o *opening, gauge *diskGauge, drive driver, applyJobs *mailbox[applyJob]) *saver {
+	return &saver{opening: o, gauge: gauge, drive: drive, orders: make(chan snapshotOrder), applyJobs: applyJobs}
+}
+
 // A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
 type takenSnapshot struct {
 	*state.Snapshot
@@ -51,36 +68,37 @@ type snapshotOrder struct {
 }
 
 // takeSnapshot asks the applier for the state as it is after the next entry, or the next of the nudges, which may be nil. The caller closes it.
-func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot, nudges <-chan time.Time) (takenSnapshot, error) {
+func (s *saver) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot, nudges <-chan time.Time) (takenSnapshot, error) {
 	threads.Widen()
 	taken := make(chan takenSnapshot, 1)
 	for {
 		select {
-		case c.snapshotOrders <- snapshotOrder{take, taken}:
+		case s.orders <- snapshotOrder{take, taken}:
 			return <-taken, nil
 		case <-nudges:
-			c.applyJobs.put(applyJob{nudge: true})
+			s.applyJobs.put(applyJob{nudge: true})
 		case <-ctx.Done():
 			return takenSnapshot{}, ctx.Err()
 		}
 	}
 }
 
-func (c *core) snapshotLoop() {
+// loop saves a snapshot whenever one is due, or wanted.
+func (s *saver) loop(wanted func() bool) {
 	ticker := time.NewTicker(snapshotCheckEvery)
 	defer ticker.Stop()
-	growth := logGrowth{at: c.now(), bytes: c.log.Sizes().SinceSnapshot}
+	growth := logGrowth{at: s.now(), bytes: s.log.Sizes().SinceSnapshot}
 	var retryAt time.Duration
-	for c.await(ticker.C) {
-		if damage := c.log.CheckFiles(); damage != nil {
-			c.mendFiles(damage)
+	for s.await(ticker.C) {
+		if damage := s.log.CheckFiles(); damage != nil {
+			s.mendFiles(damage)
 		}
-		sizes := c.log.Sizes()
-		growth.observe(sizes.SinceSnapshot, c.diskPace.Saturated(), c.now())
-		if c.readable.Load() && c.now() >= retryAt && (c.snapshotDue() || c.sweeper.wantsSnapshot() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
-			if err := c.freeing.by(c.saveSnapshot, c.now); err != nil && c.ctx.Err() == nil {
-				c.Log.Warn("could not save a snapshot", "error", err)
-				retryAt = c.now() + snapshotRetryAfter
+		sizes := s.log.Sizes()
+		growth.observe(sizes.SinceSnapshot, s.diskPace.Saturated(), s.now())
+		if s.readable.Load() && s.now() >= retryAt && (s.snapshotDue() || wanted() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))) {
+			if err := s.gauge.freeBy(s.saveSnapshot); err != nil && s.ctx.Err() == nil {
+				s.Log.Warn("could not save a snapshot", "error", err)
+				retryAt = s.now() + snapshotRetryAfter
 			}
 		}
 	}
@@ -113,24 +131,24 @@ func slowToReplay(sizes wal.Sizes, leastBytes int64) bool {
 }
 
 // diskAllowance is the size that the files may reach before a snapshot is due.
-func (c *core) diskAllowance() int64 {
-	stats := c.store.Load().Stats()
+func (s *saver) diskAllowance() int64 {
+	stats := s.store.Load().Stats()
 	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
-	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes) + c.bookkeepingBytes.Load()
-	return c.stagger(allowance)
+	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes) + s.bookkeepingBytes.Load()
+	return s.stagger(allowance)
 }
 
 // stagger makes a limit differ between replicas, so that they do not all save at once.
-func (c *core) stagger(bytes int64) int64 { return bytes + bytes/8*int64(c.self.RaftID%4) }
+func (s *saver) stagger(bytes int64) int64 { return bytes + bytes/8*int64(s.self.RaftID%4) }
 
 // snapshotDue reports whether a snapshot would free enough, or save enough replay, to be worth writing.
 // A log of keys that are all still there is as small as their snapshot would be.
-func (c *core) snapshotDue() bool {
-	sizes, allowance := c.log.Sizes(), c.diskAllowance()
-	if !c.self.Shard.Class.Policy().Floods && sizes.SinceSnapshot > max(c.stagger(longLogBytes), sizes.Snapshot) {
+func (s *saver) snapshotDue() bool {
+	sizes, allowance := s.log.Sizes(), s.diskAllowance()
+	if !s.self.Shard.Class.Policy().Floods && sizes.SinceSnapshot > max(s.stagger(longLogBytes), sizes.Snapshot) {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
-	if room, keyBytes := c.measureDisk(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+keyBytes+keyBytes/4 &&
+	if room, keyBytes := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+keyBytes+keyBytes/4 &&
 		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > 2*allowance) {
 		return true
 	}
@@ -139,70 +157,70 @@ func (c *core) snapshotDue() bool {
 }
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
-func (c *core) saveSnapshot() error {
-	if leanPromises(c.store.Load().Stats()) {
-		err := c.save((*state.Store).LeanSnapshot, c.log.SaveSnapshot)
+func (s *saver) saveSnapshot() error {
+	if leanPromises(s.store.Load().Stats()) {
+		err := s.save((*state.Store).LeanSnapshot, s.log.SaveSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
 		}
-		c.Log.Info("a snapshot will need its history", "why", err)
+		s.Log.Info("a snapshot will need its history", "why", err)
 	}
-	return c.save((*state.Store).Snapshot, c.log.SaveSnapshot)
+	return s.save((*state.Store).Snapshot, s.log.SaveSnapshot)
 }
 
 func leanPromises(s state.Stats) bool {
 	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
 }
 
-// A snapshotSaver is one of the log's ways to save a snapshot.
-type snapshotSaver func(*raftpb.SnapshotMetadata, func(io.Writer) error) error
+// A snapshotWriter is one of the log's ways to save a snapshot.
+type snapshotWriter func(*raftpb.SnapshotMetadata, func(io.Writer) error) error
 
-func (c *core) save(take func(*state.Store) *state.Snapshot, saver snapshotSaver) error {
-	snapshot, err := c.takeSnapshot(c.ctx, take, time.Tick(nudgeEvery))
+func (s *saver) save(take func(*state.Store) *state.Snapshot, write snapshotWriter) error {
+	snapshot, err := s.takeSnapshot(s.ctx, take, time.Tick(nudgeEvery))
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	began, took := c.now(), time.Duration(0)
+	began, took := s.now(), time.Duration(0)
 	meta := consensus.Metadata(snapshot.at, *snapshot.conf)
-	err = saver(meta, func(w io.Writer) error {
-		if _, err := snapshot.WriteTo(cancelableWriter{c.ctx, w}); err != nil {
+	err = write(meta, func(w io.Writer) error {
+		if _, err := snapshot.WriteTo(cancelableWriter{s.ctx, w}); err != nil {
 			return err
 		}
 		if usable, _ := snapshot.Usable(); !usable {
 			snapshot.Close() // a lean one waits for the very history that it holds to go
 		}
-		took = c.now() - began
-		return c.awaitUsable(snapshot, began)
+		took = s.now() - began
+		return s.awaitUsable(snapshot, began)
 	})
 	if err == nil {
-		size := c.log.Sizes().Snapshot
-		c.bookkeepingBytes.Store(max(0, size-snapshot.stats.LiveBytes-snapshot.stats.HistoryBytes))
-		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", size, "took", took.Round(time.Millisecond), "then_waited", (c.now() - began - took).Round(time.Millisecond))
+		size := s.log.Sizes().Snapshot
+		s.bookkeepingBytes.Store(max(0, size-snapshot.stats.LiveBytes-snapshot.stats.HistoryBytes))
+		s.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", size, "took", took.Round(time.Millisecond), "then_waited", (s.now() - began - took).Round(time.Millisecond))
 	}
 	return err
 }
 
 var errNotCompacted = errors.New("the history that the snapshot lacks has not been compacted")
 
-func (c *core) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error {
+func (s *saver) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error {
 	for {
 		var logged bool
-		c.drive(func(n *consensus.Node) { logged = n.MaySnapshot(snapshot.at.Index) })
+		s.drive(func(n *consensus.Node) { logged = n.MaySnapshot(snapshot.at.Index) })
 		usable, err := snapshot.Usable()
 		if (usable && logged) || err != nil {
 			return err
 		}
 		if !usable {
-			if damage := c.log.CheckFiles(); damage != nil {
+			if damage := s.log.CheckFiles(); damage != nil {
 				return damage // a whole snapshot must replace the files now
 			}
-			if c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
+			if s.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
 				return errNotCompacted
 			}
 		}
-		if !c.await(time.After(leanCheckEvery)) {
-			return c.ctx.Err()
+		if !s.await(time.After(leanCheckEvery)) {
+			return s.ctx.Err()
 		}
 	}
 }
@@ -217,4 +235,17 @@ func (w cancelableWriter) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return w.Writer.Write(p)
+}
+
+// shrinkLoop replaces the log of a replica that awaits room with a snapshot, if that is much smaller.
+func (s *saver) shrinkLoop() {
+	for wait := reopenEvery; s.await(time.After(wait)); {
+		if s.replayed() && s.snapshotDue() {
+			// With no new entries, no compaction's grace would end.
+			if err := s.replaceFiles((*state.Store).CompactedSnapshot, s.log.SaveSnapshotToFree); err != nil && s.ctx.Err() == nil {
+				s.Log.Warn("could not save a snapshot", "error", err)
+			}
+			wait = snapshotRetryAfter
+		}
+	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -17,57 +18,57 @@ const (
 	shortCheckEvery   = 100 * time.Millisecond // while a disk of the shard is not ample
 )
 
-// truncateLoop is apart from snapshotLoop, since a disk fills fastest while a snapshot is being saved.
-func (c *core) truncateLoop() {
-	ticker := time.NewTicker(shortCheckEvery)
-	defer ticker.Stop()
-	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
-	var markedAt time.Duration
-	var common commonIndex
-	for c.await(ticker.C) {
-		c.comparer.tellDigest()
-		c.drive(func(n *consensus.Node) { common.exchange(n, c.peers) })
-		if c.shareDiskRoom() {
-			ticker.Reset(shortCheckEvery)
-		} else {
-			ticker.Reset(diskCheckEvery)
-		}
-		due := c.now()-markedAt >= keepLogFor
-		if due {
-			c.drive(func(n *consensus.Node) { recent, mark = mark, n.Status().Applied.Index })
-			markedAt = c.now()
-		}
-		if due || c.spareLogCrowdsDisk() {
-			keepFrom := c.neededFrom(recent)
-			if room, _ := c.measureDisk(); !room.tight() {
-				keepFrom = min(keepFrom, common.keepFrom(c.log))
-			}
-			c.truncateLog(keepFrom)
-		}
+// A truncator drops the log that the snapshot covers, once no peer is likely to need it.
+type truncator struct {
+	*opening
+	gauge     *diskGauge
+	drive     driver
+	allowance func() int64 // the size of the files at which a snapshot is due
+
+	common   commonIndex // changes under the core's lock
+	mark     uint64      // the applied index at markedAt
+	markedAt time.Duration
+	recent   atomic.Uint64 // the mark before that: no entry below it is kept for being recent
+}
+
+// step truncates the log each keepLogFor, and whenever it crowds the disk.
+func (t *truncator) step() {
+	recent, due := t.recent.Load(), t.now()-t.markedAt >= keepLogFor
+	if due {
+		t.drive(func(n *consensus.Node) { recent, t.mark = t.mark, n.Status().Applied.Index })
+		t.markedAt = t.now()
 	}
+	if due || t.spareLogCrowdsDisk() {
+		keepFrom := t.neededFrom(recent)
+		if room, _ := t.gauge.measure(); !room.tight() {
+			keepFrom = min(keepFrom, t.common.keepFrom(t.log))
+		}
+		t.truncateLog(keepFrom)
+	}
+	t.recent.Store(recent)
 }
 
 // neededFrom lowers from to what a follower still needs, unless that has made the log far too large.
-func (c *core) neededFrom(from uint64) uint64 {
-	if c.log.Sizes().Total < mostAllowances*c.diskAllowance() {
-		c.drive(func(n *consensus.Node) { from = min(from, n.NeededFrom()) })
+func (t *truncator) neededFrom(from uint64) uint64 {
+	if t.log.Sizes().Total < mostAllowances*t.allowance() {
+		t.drive(func(n *consensus.Node) { from = min(from, n.NeededFrom()) })
 	}
 	return from
 }
 
-func (c *core) spareLogCrowdsDisk() bool {
-	sizes := c.log.Sizes()
-	room, _ := c.measureDisk()
+func (t *truncator) spareLogCrowdsDisk() bool {
+	sizes := t.log.Sizes()
+	room, _ := t.gauge.measure()
 	return leastFreePerSpare*(sizes.Total-sizes.Snapshot-sizes.SinceSnapshot) > room.open
 }
 
 // truncateLog drops what the snapshot covers below keepFrom, and the rest too if that crowds the disk.
-func (c *core) truncateLog(keepFrom uint64) {
-	err := c.log.Truncate(keepFrom)
-	if err == nil && c.spareLogCrowdsDisk() {
-		err = c.log.Truncate(math.MaxUint64)
+func (t *truncator) truncateLog(keepFrom uint64) {
+	err := t.log.Truncate(keepFrom)
+	if err == nil && t.spareLogCrowdsDisk() {
+		err = t.log.Truncate(math.MaxUint64)
 	}
 	if err != nil {
-		c.Log.Warn("could not truncate the log", "error", err)
+		t.Log.Warn("could not truncate the log", "error", err)
 	}
 }

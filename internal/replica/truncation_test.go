@@ -39,7 +39,8 @@ func TestLogIsKeptForAFollowerOnlyWhileTheDiskHasRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	c := &core{process: &process{files: files, Options: Options{Log: slog.New(slog.DiscardHandler)}, diskReserve: diskReserve{mates: 1}}, log: log}
+	o := &opening{process: &process{files: files, Options: Options{Log: slog.New(slog.DiscardHandler)}, diskReserve: diskReserve{mates: 1}}, log: log}
+	c := &truncator{opening: o, gauge: newDiskGauge(o)}
 	c.store.Store(state.New())
 	defer c.store.Load().Close()
 	for _, step := range []struct {
