@@ -1,14 +1,20 @@
 package replica_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
+
+func (s *testShard) truncation(r *topology.Replica) (t replica.Truncation) {
+	s.must(json.NewDecoder(s.admin(r, "GET", "/truncation").Body).Decode(&t))
+	return t
+}
 
 // The leader stops as the follower returns, so the log must come from a replica that only followed meanwhile.
 func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
@@ -28,7 +34,10 @@ func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
 			s.mustPut("key", "old")
 			revision := s.get("key").Header.Revision
 			s.await("the follower to catch up", func() bool { return s.statusOf(away).Revision >= revision })
-			time.Sleep(3 * time.Second) // for all to hear how far it has come
+			reached := s.statusOf(away).Applied
+			for _, r := range others {
+				s.await(r.ID+" to hear how far it has come", func() bool { return s.truncation(r).Common >= reached })
+			}
 			s.stop(away)
 			said := func(r *topology.Replica, what string) bool {
 				_, ok := s.said.Load(r.ID + ": " + what)
@@ -48,7 +57,10 @@ func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
 				}
 				s.await("second snapshots", func() bool { return said(others[0], "saved a snapshot") && said(others[1], "saved a snapshot") })
 			}
-			time.Sleep(22 * time.Second) // by when a log that nobody needs is gone
+			saved := max(s.statusOf(others[0]).Applied, s.statusOf(others[1]).Applied)
+			for _, r := range others {
+				s.await(r.ID+" to drop the log that nobody needs", func() bool { return s.truncation(r).Recent > saved })
+			}
 
 			s.mustPut("key", "value")
 			leader := s.leader()

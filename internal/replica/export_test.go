@@ -2,13 +2,17 @@ package replica
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
-// RunOn is Run with the replica's files as wrap makes them. It also tells how many keys a replica holds while it waits for room.
+// Truncation is how far a replica has heard that all have the log, and below which entry it has dropped all that it had no reason to keep.
+type Truncation struct{ Common, Recent uint64 }
+
+// RunOn is Run with the replica's files as wrap makes them. It also tells its Truncation, and how many keys a replica holds while it waits for room.
 func RunOn(ctx context.Context, o Options, wrap func(disk.FS) disk.FS) error {
 	p, err := newProcess(o)
 	if err != nil {
@@ -20,5 +24,10 @@ func RunOn(ctx context.Context, o Options, wrap func(disk.FS) disk.FS) error {
 			_, _ = fmt.Fprint(w, c.store.Load().Stats().Keys)
 		}
 	})
+	o.Admin.HandleFunc("GET /truncation", p.withCore(func(c *core, w http.ResponseWriter, _ *http.Request) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return json.NewEncoder(w).Encode(Truncation{Common: uint64(c.truncator.common), Recent: c.truncator.recent.Load()})
+	}))
 	return p.run(ctx)
 }
