@@ -66,7 +66,7 @@ func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
 		}
 	case http2.FramePing:
 		if !h.Flags.Has(http2.FlagPingAck) {
-			t.frameLocked(http2.FramePing, http2.FlagPingAck, 0, len(payload)).add(payload)
+			t.handlePingLocked(payload)
 		} else if t.side.pingAckedLocked(binary.BigEndian.Uint64(payload)) {
 			return nil
 		}

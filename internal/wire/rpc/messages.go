@@ -277,6 +277,9 @@ func (s *stream) dataFrameLocked(length int, endsMessage bool) *frameBuffer {
 	s.t.sendWindow -= length
 	s.t.sentDataBytes += int64(length)
 	s.t.chatter = 0
+	if 2*min(s.sendWindowLocked(), s.t.sendWindow) < s.t.peerStreamWindow {
+		s.t.sizing.short = true
+	}
 	var flags http2.Flags
 	if endsMessage && s.lastMessage {
 		flags = http2.FlagDataEndStream

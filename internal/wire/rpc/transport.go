@@ -115,6 +115,7 @@ type transport struct {
 	unackedBytes     int // received since the last connection WINDOW_UPDATE
 	// chatter counts the frames that carry no work since a message was last sent.
 	chatter int
+	sizing  sizing
 	// heldBytes is this connection's part of the budget: its streams', and countedOutputBytes.
 	heldBytes, countedOutputBytes int
 }

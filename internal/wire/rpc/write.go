@@ -113,6 +113,9 @@ func (t *transport) writeOnce(deadline time.Time) bool {
 		t.takeTurnsLocked()
 		t.pullLocked(deadline)
 	}
+	if t.sizing.short {
+		t.answerSizingLocked()
+	}
 	out := t.out
 	t.writingBytes = t.outBytesLocked()
 	t.out, t.writing = nil, out != nil
