@@ -1,9 +1,15 @@
 package presence
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// serveFor bounds the time for which one goroutine writes to connections in turn. Each of the rest then gets its own.
-const serveFor = 500 * time.Microsecond
+// One goroutine writes at most serveMost connections in turn, for at most serveFor.
+const (
+	serveMost = 32
+	serveFor  = time.Millisecond
+)
 
 // A Batcher is a Line whose calls arrive, and may be answered, many at a time.
 type Batcher interface {
@@ -42,13 +48,18 @@ func (r *Replies) Hold(line Line) {
 
 // Send writes the answers, and leaves r ready for more. The caller must hold no lock, since watches get their turns too.
 func (r *Replies) Send() {
-	if r.last = nil; len(r.claimed) == 0 {
-		return
+	own := min(len(r.claimed), serveMost)
+	for others := range slices.Chunk(r.claimed[own:], serveMost) {
+		go serve(slices.Clone(others))
 	}
+	serve(r.claimed[:own])
+	clear(r.claimed)
+	r.last, r.claimed = nil, r.claimed[:0]
+}
+
+func serve(claimed []Batcher) {
 	deadline := time.Now().Add(serveFor)
-	for _, b := range r.claimed {
+	for _, b := range claimed {
 		b.Serve(deadline)
 	}
-	clear(r.claimed)
-	r.claimed = r.claimed[:0]
 }

@@ -74,7 +74,13 @@ func (t *transport) write() {
 
 // writeUntil is write for a goroutine that must not wait. It starts another for what the deadline or the socket has no room for.
 func (t *transport) writeUntil(deadline time.Time) {
-	for t.quick != nil && t.mayHurry(deadline) && t.quick.Hurry() {
+	for t.quick != nil && t.quick.Hurry() {
+		if !t.mayHurry(deadline) {
+			t.mu.Lock()
+			t.writing, t.writingBytes = false, 0
+			t.unlock() // which starts another only if output is left
+			return
+		}
 		if !t.writeOnce(deadline) {
 			return
 		}
