@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 var (
@@ -72,8 +73,13 @@ func scrape(t *testing.T, c *harness.Cluster) map[string]string {
 
 func TestDashboardAndAlertsNameOnlyWhatIsExported(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: layout})
-	expectPut(t, c.Client(""), "/registry/leases/kube-node-lease/n1", nil)
-	exported, queries := scrape(t, c), shippedQueries(t)
+	var exported map[string]string
+	client, queries := c.Client(""), shippedQueries(t)
+	c.WaitFor("a second with traffic to be reported", func(adminapi.Status) bool {
+		expectPut(t, client, "/registry/leases/kube-node-lease/n1", nil)
+		exported = scrape(t, c)
+		return exported["keyspace_tenant_requests_per_second"] != ""
+	})
 	if len(queries) < 20 {
 		t.Fatalf("only %d queries were found", len(queries))
 	}

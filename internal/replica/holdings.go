@@ -3,6 +3,9 @@ package replica
 import (
 	"encoding/json"
 	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/keyspace.git/internal/replica/state"
 )
@@ -25,4 +28,23 @@ func (c *core) serveHoldings(w http.ResponseWriter, _ *http.Request) error {
 	h.Largest, h.Tenants = store.Holders(mostHolders)
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(h)
+}
+
+func (p *process) holdingsCollector() prometheus.Collector {
+	const labelledHolders = 10
+	desc := prometheus.NewDesc("tenant_bytes", "What one of the largest tenants holds of used_bytes. Only a leader has it.", []string{"tenant"}, nil)
+	return prometheus.CollectorFunc(func(to chan<- prometheus.Metric) {
+		c := p.core.Load()
+		if c == nil || c.status().Role != RoleLeader {
+			return
+		}
+		largest, _ := c.store.Load().Holders(labelledHolders)
+		held := map[string]int64{}
+		for _, h := range largest {
+			held[strings.ToValidUTF8(h.Prefix, "?")] += h.Bytes
+		}
+		for tenant, bytes := range held {
+			to <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(bytes), tenant)
+		}
+	})
 }

@@ -55,7 +55,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(g proposer.Gauges) float64 { return g.DeliveryRate })
 	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(g proposer.Gauges) float64 { return g.FollowerLimit })
 
-	registry.MustRegister(p.sicknessCollector())
+	registry.MustRegister(p.sicknessCollector(), p.holdingsCollector())
 
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})

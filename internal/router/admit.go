@@ -20,8 +20,12 @@ type claim struct {
 	verb   access.Verb
 	key    []byte // the one that it was classified by; part of the request, so valid until that is answered
 	ticket admission.Ticket
+	peer   *rpc.Peer
 	start  time.Time
-	detour detour
+	// A read notes when it leaves for the shard, and a write how long it was there.
+	left    time.Time
+	atShard time.Duration
+	detour  detour
 	// renews marks a renewal, or what would be one if its Lease were smaller. keepsAlive says that its key
 	// may be a node's. It is then never rationed, so that no node is declared dead for its Lease's size.
 	renews, keepsAlive bool
@@ -49,7 +53,7 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 		}
 	}
 	ticket, allowed := p.rules.Classify(identity, peer.ID, verb, key, size)
-	c := claim{shard: s, verb: verb, key: key, ticket: ticket, start: time.Now()}
+	c := claim{shard: s, verb: verb, key: key, ticket: ticket, peer: peer, start: time.Now()}
 	if !allowed || !permitted {
 		c.record(traffic.Denied)
 		return claim{}, rpctypes.ErrGRPCPermissionDenied
@@ -103,9 +107,9 @@ func (c *claim) count(code shardapi.Code) {
 }
 
 func (c *claim) record(o traffic.Outcome) {
-	r := traffic.Request{Verb: c.verb, Ticket: c.ticket, Key: c.key, Outcome: o}
-	if o == traffic.OK {
-		r.Took = time.Since(c.start)
+	r := traffic.Request{Verb: c.verb, Ticket: c.ticket, Key: c.key, Outcome: o, Client: (*clientOf)(c.peer), Took: time.Since(c.start), AtShard: c.atShard}
+	if !c.left.IsZero() {
+		r.AtShard = r.Took - c.left.Sub(c.start)
 	}
 	c.shard.meter.Record(r)
 }

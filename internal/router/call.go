@@ -67,6 +67,7 @@ func (c *claim) fail(call *rpc.Call, o outcome) {
 func (c claim) serve(call *rpc.Call, work func(context.Context) (response, error)) {
 	if c.startServing(call) {
 		go func() {
+			c.left = time.Now()
 			r, err := work(call.Context())
 			c.answer(call, r, err)
 		}()

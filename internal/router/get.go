@@ -46,6 +46,9 @@ func startGet(call *rpc.Call, c claim) {
 // Key is the one that is read.
 func (g *get) Key() []byte { return g.claim.key }
 
+// Leaves notes when its batch did.
+func (g *get) Leaves(at time.Time) { g.claim.left = at }
+
 // Tie is that of the call.
 func (g *get) Tie() presence.Tie { return g.call.Tie() }
 

@@ -194,6 +194,7 @@ func (q *query) stream(stream *rpc.Stream) (err error) {
 		return err
 	}
 	defer room.leave()
+	q.left = time.Now()
 	if err := readers.check(who); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/readroom"
@@ -90,6 +91,7 @@ func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read
 		pool.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
 			var r response
 			if err == nil {
+				c.left = time.Now()
 				r, err = c.readInRoom(call.Context(), call, pool, pass, expected, read)
 			}
 			c.shard.readers.end(who)
@@ -109,6 +111,7 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 		turns.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
+				c.left = time.Now()
 				r, err = work(call.Context())
 				turn.Leave()
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -34,12 +35,14 @@ func (b *batch) recycle() {
 
 // serve returns once it has answered every get.
 func (b *batch) serve(source Source) {
+	now := time.Now()
 	b.keys = b.keys[:0]
 	b.gets = slices.DeleteFunc(b.gets, func(get Get) bool {
 		if get.Canceled() {
 			get.Failed(shardapi.Unknown, 0)
 			return true
 		}
+		get.Leaves(now)
 		b.keys = codec.AppendBytes(b.keys, get.Key())
 		return false
 	})

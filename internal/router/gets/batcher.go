@@ -34,6 +34,7 @@ type Get interface {
 	Key() []byte
 	Tie() presence.Tie
 	Canceled() bool
+	Leaves(at time.Time)
 	// Found takes a RangeResponse without its header, which is valid during the call only.
 	Found(revision int64, response []byte)
 	// Failed takes Underpriced for a get that needs a read of its own.

@@ -57,6 +57,7 @@ type call struct {
 func (c *call) Key() []byte                                { return []byte(c.key) }
 func (c *call) Tie() presence.Tie                          { return presence.Tie{} }
 func (c *call) Canceled() bool                             { return c.key == "canceled" }
+func (c *call) Leaves(time.Time)                           {}
 func (c *call) Failed(code shardapi.Code, _ time.Duration) { c.outcome <- code }
 
 func (c *call) Found(revision int64, response []byte) {

@@ -1,8 +1,7 @@
 // Package traffic shows operators what a router is serving and shedding.
 //
-// A Meter counts one shard's requests. It is a Prometheus collector whose labels
-// come from fixed sets and never from a key. Once a second it also cuts a Report,
-// which names the heaviest tenants: `keyspace top` merges those of all routers.
+// A Meter counts one shard's requests, and logs a few of the slow ones. Once a second it cuts a Report, which names the heaviest
+// tenants: `keyspace top` merges those of all routers. It is also a Prometheus collector, with a bounded number of series.
 // A Meter is safe for concurrent use.
 package traffic
 
@@ -43,7 +42,15 @@ type Request struct {
 	Ticket  admission.Ticket
 	Key     []byte
 	Outcome Outcome
-	Took    time.Duration // needed only if the outcome is OK
+	Client  Client
+	Took    time.Duration
+	AtShard time.Duration // of that, since it last left the router
+}
+
+// A Client is who sent a request. It is asked only if that is logged.
+type Client interface {
+	Name() string
+	Address() string
 }
 
 // QueueStats describes the queue in front of a shard.
@@ -66,6 +73,7 @@ type Meter struct {
 type levelCounts struct {
 	requests [access.Verbs][outcomes]atomic.Uint64
 	latency  [kinds]liveHistogram
+	slow     slowRequests
 }
 
 // Latency is kept apart for writes, so that long lists do not hide it.
@@ -93,5 +101,8 @@ func (m *Meter) Record(r Request) {
 		}
 		level.latency[kind].add(r.Took)
 	}
-	m.tenants.sample(r)
+	if r.Took >= slowAfter {
+		level.slow.note(&r)
+	}
+	m.tenants.sample(&r)
 }

@@ -7,7 +7,12 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-type descriptions struct{ requests, latency, waiting, overloaded, wait *prometheus.Desc }
+type descriptions struct {
+	requests, latency, waiting, overloaded, wait           *prometheus.Desc
+	tenantRequests, tenantShed, tenantBytes, tenantLatency *prometheus.Desc
+}
+
+const labelledTenants = 10
 
 func describe(shard string) descriptions {
 	desc := func(name, help string, labels ...string) *prometheus.Desc {
@@ -19,12 +24,18 @@ func describe(shard string) descriptions {
 		waiting:    desc("keyspace_queue_length", "Writes waiting in the fair queue.", "level"),
 		overloaded: desc("keyspace_queue_overloaded", "1 while the fair queue refuses the flows that ask for more than their share.", "level"),
 		wait:       desc("keyspace_queue_wait_seconds", "Time that writes waited in the fair queue before they were sent.", "level"),
+
+		tenantRequests: desc("keyspace_tenant_requests_per_second", "Requests that one of the heaviest tenants offered in the last second.", "tenant"),
+		tenantShed:     desc("keyspace_tenant_shed_per_second", "Those of them that were refused for overload, space or a cap.", "tenant"),
+		tenantBytes:    desc("keyspace_tenant_bytes_per_second", "The cost of all that it offered.", "tenant"),
+		tenantLatency:  desc("keyspace_tenant_request_seconds", "The mean time of those that were not refused.", "tenant"),
 	}
 }
 
 // Describe implements prometheus.Collector.
 func (m *Meter) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{m.metrics.requests, m.metrics.latency, m.metrics.waiting, m.metrics.overloaded, m.metrics.wait} {
+	d := m.metrics
+	for _, desc := range []*prometheus.Desc{d.requests, d.latency, d.waiting, d.overloaded, d.wait, d.tenantRequests, d.tenantShed, d.tenantBytes, d.tenantLatency} {
 		out <- desc
 	}
 }
@@ -33,6 +44,7 @@ func (m *Meter) Describe(out chan<- *prometheus.Desc) {
 // first request. Each verb that it has seen has every outcome, so that a rate
 // notices the first refusal.
 func (m *Meter) Collect(out chan<- prometheus.Metric) {
+	m.collectTenants(out)
 	for i, queue := range m.queue() {
 		level, name, used := &m.levels[i], admission.Level(i).String(), queue.Waiting > 0
 		for verb := range level.requests {
@@ -61,6 +73,21 @@ func (m *Meter) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(m.metrics.overloaded, prometheus.GaugeValue, overloaded, name)
 		out <- prometheus.MustNewConstSummary(m.metrics.wait, queue.Served, queue.Waited.Seconds(), nil, name)
+	}
+}
+
+func (m *Meter) collectTenants(out chan<- prometheus.Metric) {
+	tenants := m.Report().Heaviest
+	for _, t := range tenants[:min(len(tenants), labelledTenants)] {
+		gauge := func(desc *prometheus.Desc, value float64) {
+			out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, t.Name)
+		}
+		gauge(m.metrics.tenantRequests, t.Requests)
+		gauge(m.metrics.tenantShed, t.Shed)
+		gauge(m.metrics.tenantBytes, t.Cost)
+		if t.Requests > t.Shed {
+			gauge(m.metrics.tenantLatency, t.Took/(t.Requests-t.Shed))
+		}
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
 )
 
 const (
@@ -52,7 +54,7 @@ func Merge(reports []Report) []Report {
 		sum.Waiting, sum.Served, sum.Waited = sum.Waiting+r.Waiting, sum.Served+r.Served, sum.Waited+r.Waited
 		for _, t := range r.Heaviest {
 			old := cmp.Or(tenants[i][t.Name], &Tenant{})
-			tenants[i][t.Name] = &Tenant{Name: t.Name, Requests: old.Requests + t.Requests, Shed: old.Shed + t.Shed, Cost: old.Cost + t.Cost}
+			tenants[i][t.Name] = &Tenant{Name: t.Name, Requests: old.Requests + t.Requests, Shed: old.Shed + t.Shed, Cost: old.Cost + t.Cost, Took: old.Took + t.Took}
 		}
 	}
 	for i := range merged {
@@ -120,7 +122,7 @@ func (m *Meter) cutReport() Report {
 	return r
 }
 
-// Run cuts reports until ctx ends. It logs who is being shed: at once, then
+// Run cuts reports until ctx ends. It logs slow requests, and who is being shed: at once, then
 // every ten seconds at most, and once more when shedding has ended.
 func (m *Meter) Run(ctx context.Context, log *slog.Logger) {
 	ticker := time.NewTicker(reportEvery)
@@ -132,6 +134,9 @@ func (m *Meter) Run(ctx context.Context, log *slog.Logger) {
 			return
 		case now := <-ticker.C:
 			r := m.cutReport()
+			for i := range m.levels {
+				m.levels[i].slow.log(log, admission.Level(i), r)
+			}
 			switch {
 			case r.Shed() > 0:
 				if shedAt = now; now.Sub(loggedAt) >= logEvery {

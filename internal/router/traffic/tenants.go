@@ -1,13 +1,14 @@
 package traffic
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
@@ -24,6 +25,15 @@ type Tenant struct {
 	Requests float64 `json:"requests"`
 	Shed     float64 `json:"shed"`
 	Cost     float64 `json:"cost"` // offered, in bytes
+	Took     float64 `json:"took"` // the seconds from arrival to answer, of those that were not shed
+}
+
+func tenantOf(key []byte) []byte {
+	name := etcdwire.Tenant(key)
+	if name = name[:min(len(name), maxNameBytes)]; !utf8.Valid(name) {
+		return bytes.ToValidUTF8(name, []byte("?"))
+	}
+	return name
 }
 
 // heaviest returns the first n of tenants, by cost.
@@ -42,13 +52,12 @@ type tenantSampler struct {
 	counts map[string]*Tenant
 }
 
-func (s *tenantSampler) sample(r Request) {
+func (s *tenantSampler) sample(r *Request) {
 	weight := 1 + s.requests.Add(1)/exactRequests
 	if rand.Uint64N(weight) != 0 {
 		return
 	}
-	name := etcdwire.Tenant(r.Key)
-	name = name[:min(len(name), maxNameBytes)]
+	name := tenantOf(r.Key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.counts[string(name)]
@@ -56,13 +65,15 @@ func (s *tenantSampler) sample(r Request) {
 		if s.counts == nil {
 			s.counts = map[string]*Tenant{}
 		}
-		t = &Tenant{Name: strings.ToValidUTF8(string(name), "?")}
+		t = &Tenant{Name: string(name)}
 		s.counts[string(name)] = t
 	}
 	t.Requests += float64(weight)
 	t.Cost += float64(weight) * float64(r.Ticket.Cost)
 	if r.Outcome.shed() {
 		t.Shed += float64(weight)
+	} else {
+		t.Took += float64(weight) * r.Took.Seconds()
 	}
 }
 
@@ -75,7 +86,7 @@ func (s *tenantSampler) cut(seconds float64) []*Tenant {
 	s.mu.Unlock()
 	tenants := heaviest(counts, maxTenants)
 	for _, t := range tenants {
-		t.Requests, t.Shed, t.Cost = t.Requests/seconds, t.Shed/seconds, t.Cost/seconds
+		t.Requests, t.Shed, t.Cost, t.Took = t.Requests/seconds, t.Shed/seconds, t.Cost/seconds, t.Took/seconds
 	}
 	return tenants
 }

@@ -99,3 +99,56 @@ func TestSeriesDoNotGrowWithTenants(t *testing.T) {
 		t.Errorf("%d series count %v requests", series, requests)
 	}
 }
+
+func TestOnlyTheHeaviestTenantsHaveSeriesWhateverTheirNames(t *testing.T) {
+	m := newMeter()
+	registry := prometheus.NewPedanticRegistry()
+	registry.MustRegister(m)
+	for i := range 300 {
+		m.Record(event(fmt.Sprint(i), OK))
+		m.Record(event("\xff", Refused))
+		m.Record(event("\xfe", OK))
+	}
+	m.cutReport()
+	families, err := registry.Gather()
+	var series int
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if strings.HasPrefix(family.GetName(), "keyspace_tenant_") {
+				series++
+			}
+			if took := metric.GetGauge().GetValue(); family.GetName() == "keyspace_tenant_request_seconds" && math.Abs(took-0.004) > 1e-9 {
+				t.Errorf("%v took %v s", metric.GetLabel(), took)
+			}
+		}
+	}
+	if err != nil || series != 4*labelledTenants {
+		t.Errorf("tenants have %d series: %v", series, err)
+	}
+}
+
+type namedClient string
+
+func (c namedClient) Name() string  { return string(c) }
+func (namedClient) Address() string { return "10.0.0.1:5" }
+
+func TestTheSlowLogIsShortAndShowsAQuietTenantInAFlood(t *testing.T) {
+	const seconds = 40
+	var out bytes.Buffer
+	m, log := newMeter(), slog.New(slog.NewTextHandler(&out, nil))
+	flood, quiet := event("shop", OK), event("quiet\n", OK)
+	flood.Client, flood.Took = namedClient("busy"), time.Second
+	quiet.Client, quiet.Took, quiet.AtShard, quiet.Ticket.Flow = namedClient("apiserver"), 150*ms, 20*ms, 1
+	for range seconds {
+		for range 1000 {
+			m.Record(flood)
+			m.Record(event("quick", OK))
+		}
+		m.Record(quiet)
+		m.levels[admission.Bulk].slow.log(log, admission.Bulk, m.cutReport())
+	}
+	const want = `client=apiserver address=10.0.0.1:5 tenant="/registry/events/quiet\n/" verb=put key="/registry/events/quiet\n/e" outcome=ok took=150ms in_router=130ms at_shard=20ms`
+	if text := out.String(); strings.Count(text, "\n") > 2*seconds || strings.Count(text, "client=busy") != seconds || !strings.Contains(text, want) || strings.Contains(text, "quick") {
+		t.Errorf("the log is:\n%s", text)
+	}
+}
