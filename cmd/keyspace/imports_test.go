@@ -90,12 +90,13 @@ var mayImport = map[string]string{
 
 	// The gateway, which is a program of its own.
 	"gatewaycerts": "trust",
-	"apicall":      "admission",
-	"identity":     "trust",
+	"apicall":      "admission h2",
+	"identity":     "h2 trust",
 	"room":         "",
 	"gate":         "admission pause",
-	"front":        "h2 identity pause quick",
-	"h2":           "",
+	"front":        "identity pause",
+	"poll":         "quick",
+	"h2":           "poll",
 	"upstream":     "apicall identity pause",
 	"clearance":    "upstream",
 	"objects":      "",

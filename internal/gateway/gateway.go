@@ -2,7 +2,7 @@
 //
 // A request passes these packages in turn:
 //
-//	front      takes its connection
+//	front      takes its connection, which poll and h2 then read
 //	identity   finds out who calls
 //	apicall    sorts it
 //	room       bounds the memory that it holds
@@ -68,7 +68,7 @@ type Gateway struct {
 }
 
 // Start serves a listener until Shutdown.
-func Start(listener net.Listener, o Options) (*Gateway, error) {
+func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	credentials, err := o.Files.Read()
 	if err != nil {
 		return nil, err
@@ -80,42 +80,47 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	if len(o.APIServers) == 0 {
 		o.APIServers = []string{credentials.Own.Host}
 	}
-	g := &Gateway{options: o}
+	ctx, stop := context.WithCancel(context.Background())
+	defer func() {
+		if err != nil {
+			stop()
+		}
+	}()
+	g := &Gateway{options: o, stop: stop}
 	g.credentials.Store(credentials)
-	if g.apiservers, err = upstream.New(o.APIServers, o.LeaseAPIServers, credentials); err != nil {
+	if g.apiservers, err = upstream.New(ctx, o.APIServers, o.LeaseAPIServers, credentials); err != nil {
 		return nil, err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	g.stop = stop
 	g.apiservers.Probe(ctx, o.Log)
 	var writer *direct.Writer
 	if o.Direct != nil {
 		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers.Servers(), min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
-			stop()
 			return nil, err
 		}
 	}
 	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
-	if writer != nil {
-		if err := g.handler.directEvents.FollowLag(ctx); err != nil {
-			stop()
-			return nil, err
-		}
-	}
-	g.front = front.Serve(listener, front.Options{
-		Handler: g.handler, Screen: g.handler.screen, Credentials: g.credentials.Load, Log: o.Log,
+	g.front, err = front.Serve(ctx, listener, front.Options{
+		Handler: g.handler, Take: g.handler.take, Credentials: g.credentials.Load, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),
 	})
+	if err != nil {
+		return nil, err
+	}
+	if writer != nil {
+		go g.handler.directEvents.FollowLag(ctx, g.front.Loops.Lag)
+	}
 	go g.reload(ctx)
 	go g.beat(ctx)
 	return g, nil
 }
 
-// beat calls Pulse for as long as requests can move: goroutines get to run, and the gates' locks come free. It waits for no apiserver or shard.
+// beat calls Pulse for as long as requests can move: goroutines get to run, rounds end, and the gates' locks come free. It waits for no apiserver or shard.
 func (g *Gateway) beat(ctx context.Context) {
 	for alive := true; alive; alive = pause.For(ctx, pulseEvery) {
+		g.front.Loops.AwaitRounds()
+		g.apiservers.AwaitRounds()
 		g.handler.events.Stats()
 		g.handler.directEvents.Stats()
 		g.handler.arrivals.Stats()

@@ -4,8 +4,11 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"sync/atomic"
 	"time"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
 )
 
 // At a shutdown a watch is ended every watchSpacing, or faster if that would take over longestDrain.
@@ -27,15 +30,12 @@ func newWatches() *watches {
 	return &watches{ending: ending, end: end}
 }
 
-// begin gives a watch a context that endAll ends.
-func (s *watches) begin(r *Request) (done func()) {
-	ctx, cancel := context.WithCancel(r.Context())
-	r.Request = r.WithContext(ctx)
+// begin has endAll cancel a watch.
+func (s *watches) begin(cancel func()) (done func()) {
 	s.open.Add(1)
 	forget := context.AfterFunc(s.ending, func() { time.AfterFunc(rand.N(s.spread+1), cancel) })
 	return func() {
 		forget()
-		cancel()
 		s.open.Add(-1)
 	}
 }
@@ -47,8 +47,13 @@ func (s *watches) endAll() time.Duration {
 	return s.spread
 }
 
-// A watchBody ends cleanly, whatever has cut it short. client-go then resumes the watch, as it
+// endsCleanly reports whether an answer must end cleanly, whatever has cut it short. client-go then resumes the watch, as it
 // does when it loses its own connection. A stream that was reset would make it list again.
+func (r *request) endsCleanly(status int) bool {
+	return r.Kind == apicall.Watch && status == http.StatusOK
+}
+
+// A watchBody ends cleanly.
 type watchBody struct{ io.ReadCloser }
 
 func (b watchBody) Read(p []byte) (int, error) {

@@ -54,7 +54,7 @@ func TestRequestsAreSortedAsTheAPIServerSortsThem(t *testing.T) {
 }
 
 func TestClientGoUnderstandsARefusal(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { Shed(w) }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { Shed().Serve(w) }))
 	defer server.Close()
 	config, err := clientcmd.BuildConfigFromFlags(server.URL, "")
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/status"
 
+	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/objects"
 	"example.com/keyspace.git/internal/gateway/store"
@@ -54,11 +54,13 @@ func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 			events := &table{shard: connect(t, router), copies: newCopies(1 << 20)}
 			events.copies.put("shop/e", store.Copy{Value: created.Value, Revision: 1})
 			d := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}
-			w := httptest.NewRecorder()
-			got := d.Answer(w, Target{clearance.PatchEvent, "shop", "e"},
-				http.Header{"Content-Type": {"application/merge-patch+json"}, "User-Agent": {"kubelet"}}, []byte(`{"count":2}`))
-			if got != c.want || swaps.Load() != c.swaps || (w.Body.Len() > 0) != (got == Answered) {
-				t.Errorf("the outcome is %d after %d swaps, with the answer %q", got, swaps.Load(), w.Body)
+			outcome, answer := make(chan Outcome, 1), ""
+			d.Write(Request{target{clearance.PatchEvent, "shop", "e"}, headers{"application/merge-patch+json", "kubelet", true}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
+				answer = string(a.Body)
+				outcome <- o
+			})
+			if got := <-outcome; got != c.want || swaps.Load() != c.swaps || (answer != "") != (got == Answered) {
+				t.Errorf("the outcome is %d after %d swaps, with the answer %q", got, swaps.Load(), answer)
 			}
 		})
 	}
@@ -73,7 +75,7 @@ func connect(t *testing.T, router *rpc.Server) *store.Shard {
 	t.Cleanup(func() { router.Shutdown(t.Context()) })
 	shard := store.Open(t.Context(), []string{listener.Addr().String()}, nil, slog.New(slog.DiscardHandler))
 	for {
-		if _, err := shard.Peek("any"); err == nil {
+		if _, _, err := shard.Get("any"); err == nil {
 			return shard
 		}
 		time.Sleep(time.Millisecond)

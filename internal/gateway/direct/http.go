@@ -2,6 +2,7 @@ package direct
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -10,8 +11,9 @@ import (
 	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 
+	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
-	"example.com/keyspace.git/internal/gateway/objects"
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/store"
 )
 
@@ -20,28 +22,28 @@ const (
 	leasesPath = "/apis/coordination.k8s.io/v1/namespaces/"
 )
 
-// A Target is what a request writes.
-type Target struct {
+// A target is what a request writes.
+type target struct {
 	op              clearance.Op
 	namespace, name string
 }
 
 // targetOf takes only the paths that client-go writes, and of the Leases only the node's own.
-func targetOf(user, method, path string) (t Target, ok bool) {
+func targetOf(user, method, path string) (t target, ok bool) {
 	node, ok := strings.CutPrefix(user, clearance.NodePrefix)
 	if !ok || node == "" {
 		return t, false
 	}
 	if name, ok := strings.CutPrefix(path, leasesPath+core.NamespaceNodeLease+"/leases/"); ok {
-		return Target{clearance.UpdateLease, core.NamespaceNodeLease, name}, method == http.MethodPut && name == node && !strings.Contains(name, "/")
+		return target{clearance.UpdateLease, core.NamespaceNodeLease, name}, method == http.MethodPut && name == node && !strings.Contains(name, "/")
 	}
 	rest, ok := strings.CutPrefix(path, corePath)
 	namespace, rest, _ := strings.Cut(rest, "/")
 	if method == http.MethodPost {
-		return Target{clearance.CreateEvent, namespace, ""}, ok && rest == "events"
+		return target{clearance.CreateEvent, namespace, ""}, ok && rest == "events"
 	}
 	name, named := strings.CutPrefix(rest, "events/")
-	return Target{clearance.PatchEvent, namespace, name}, ok && named && method == http.MethodPatch && name != "" && !strings.Contains(name, "/")
+	return target{clearance.PatchEvent, namespace, name}, ok && named && method == http.MethodPatch && name != "" && !strings.Contains(name, "/")
 }
 
 // plainQuery allows only a timeout, and none that is shorter than a call to the store may take. A kubelet's is 10 s.
@@ -54,38 +56,47 @@ func plainQuery(query string) bool {
 	return ok && err == nil && timeout >= store.Timeout
 }
 
+// headers are those that a write depends on.
+type headers struct {
+	contentType, userAgent string
+	json                   bool // is wanted in the answer
+}
+
 // plainHeaders reports whether the headers ask for nothing but the object, in protobuf or in JSON.
-func plainHeaders(header http.Header) (json, ok bool) {
-	for name, values := range header {
-		if len(values) != 1 || strings.HasPrefix(name, "Impersonate-") || name == "Content-Encoding" || name == "Upgrade" || name == "Origin" || name == "Audit-Id" {
-			return false, false
+func plainHeaders(fields []h2.Field) (h headers, ok bool) {
+	const mostFields = 32
+	for i, field := range fields {
+		name := field.Name
+		if i > mostFields || slices.ContainsFunc(fields[:i], func(f h2.Field) bool { return f.Name == name }) ||
+			strings.HasPrefix(name, "impersonate-") || name == "content-encoding" || name == "upgrade" || name == "origin" || name == "audit-id" {
+			return h, false
 		}
 	}
-	switch header.Get("Accept") {
+	h.contentType, h.userAgent = h2.Value(fields, "content-type"), h2.Value(fields, "user-agent")
+	switch h2.Value(fields, "accept") {
 	case runtime.ContentTypeProtobuf, runtime.ContentTypeProtobuf + ", */*", runtime.ContentTypeProtobuf + "," + runtime.ContentTypeJSON:
-		return false, true
+		return h, true
 	case runtime.ContentTypeJSON, runtime.ContentTypeJSON + ", */*", "*/*", "":
-		return true, true
+		h.json = true
+		return h, true
 	default:
-		return false, false
+		return h, false
 	}
 }
 
-var (
-	replies = sync.Pool{New: func() any { return new([]byte) }}
+var answers = sync.Pool{New: func() any { return new(apicall.Answer) }}
 
-	contentTypes = map[bool][]string{false: {runtime.ContentTypeProtobuf}, true: {runtime.ContentTypeJSON}}
-	cacheControl = []string{"no-cache, private"}
-)
-
-func reply(w http.ResponseWriter, op clearance.Op, write objects.Write, revision int64, json bool) {
-	body := replies.Get().(*[]byte)
-	defer replies.Put(body)
-	*body = write.AppendReply((*body)[:0], revision, json)
-	header := w.Header()
-	header["Content-Type"], header["Cache-Control"], header["Content-Length"] = contentTypes[json], cacheControl, []string{strconv.Itoa(len(*body))}
-	if op == clearance.CreateEvent {
-		w.WriteHeader(http.StatusCreated)
+func (w *write) reply(revision int64) {
+	a := answers.Get().(*apicall.Answer)
+	defer answers.Put(a)
+	contentType := runtime.ContentTypeProtobuf
+	if w.json {
+		contentType = runtime.ContentTypeJSON
 	}
-	_, _ = w.Write(*body) // it fails only if the caller has left
+	if a.Status = http.StatusOK; w.op == clearance.CreateEvent {
+		a.Status = http.StatusCreated
+	}
+	a.Body = w.result.AppendReply(a.Body[:0], revision, w.json)
+	a.Fields = append(a.Fields[:0], h2.Field{Name: "content-type", Value: contentType}, apicall.NoCache, h2.Field{Name: "content-length", Value: strconv.Itoa(len(a.Body))})
+	w.done(Answered, *a)
 }

@@ -17,8 +17,8 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/poll"
 	"example.com/keyspace.git/internal/wire/pause"
-	"example.com/keyspace.git/internal/wire/quick"
 )
 
 const (
@@ -40,8 +40,8 @@ const (
 // Options configures a Server.
 type Options struct {
 	Handler http.Handler
-	// Screen is h2's, for a request of the given peer.
-	Screen          func(peer *Peer, method, uri, authorization string) (retryAfter string)
+	// Take is h2's, for a request of the given peer.
+	Take            func(*Peer, h2.Head) h2.Taker
 	Credentials     func() *identity.Credentials
 	MostConnections int
 	Log             *slog.Logger
@@ -50,6 +50,8 @@ type Options struct {
 // A Server serves HTTP/2 and HTTP/1.1 over TLS.
 type Server struct {
 	Options
+	Loops *poll.Loops // which read the connections that speak HTTP/2
+
 	listener   net.Listener
 	handshakes *rate.Limiter
 	tls        *tls.Config
@@ -62,14 +64,20 @@ type Server struct {
 	connections atomic.Int64
 }
 
-// Serve takes connections from a TCP listener until Shutdown.
-func Serve(listener net.Listener, o Options) *Server {
+// Serve takes connections from a TCP listener until Shutdown, and keeps its loops until ctx ends.
+func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, error) {
+	// Reading is about half of the work, and fewer loops have fuller rounds.
+	loops, err := poll.Start(ctx, (runtime.GOMAXPROCS(0)+1)/2)
+	if err != nil {
+		return nil, err
+	}
 	perSecond := handshakesPerCore * runtime.GOMAXPROCS(0)
-	s := &Server{Options: o, listener: listener, handshakes: rate.NewLimiter(rate.Limit(perSecond), perSecond/100), secured: newHandoff(listener.Addr())}
+	s := &Server{Options: o, Loops: loops, listener: listener, handshakes: rate.NewLimiter(rate.Limit(perSecond), perSecond/100), secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
-		ClientAuth: tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
+		DynamicRecordSizingDisabled: true,                  // or an answer of a few KiB would take several writes
+		ClientAuth:                  tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			return nil, s.handshakes.Wait(hello.Context())
 		},
@@ -84,7 +92,7 @@ func Serve(listener net.Listener, o Options) *Server {
 	}
 	go s.accept()
 	go func() { _ = s.http.Serve(s.secured) }() // which ends only with Shutdown
-	return s
+	return s, nil
 }
 
 func (s *Server) accept() {
@@ -106,7 +114,8 @@ func (s *Server) accept() {
 
 func (s *Server) greet(tcp net.Conn) {
 	peer := &Peer{Since: time.Now()}
-	peer.socket = &socket{Conn: quick.New(tcp), peer: peer, closed: sync.OnceFunc(func() {
+	peer.IP, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // which is TCP's
+	peer.socket = &socket{Socket: poll.Socket{Conn: tcp}, peer: peer, closed: sync.OnceFunc(func() {
 		s.peers.Delete(peer)
 		s.connections.Add(-1)
 	})}
@@ -120,7 +129,7 @@ func (s *Server) greet(tcp net.Conn) {
 	peer.chain, peer.checked = conn.ConnectionState().PeerCertificates, s.Credentials()
 	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
 	if conn.ConnectionState().NegotiatedProtocol == "h2" {
-		go s.serveTwo(peer, conn) // on a new stack, since a handshake makes one large
+		s.serveTwo(peer, conn)
 		return
 	}
 	s.peers.Store(peer, nil)
@@ -130,13 +139,22 @@ func (s *Server) greet(tcp net.Conn) {
 func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 	// A ReverseProxy aborts an answer that was cut short only if the context has a server.
 	values := context.WithValue(context.WithValue(context.Background(), http.ServerContextKey, s.http), peerKey{}, peer)
-	two := h2.New(values, conn, h2.Options{
+	open, closed := context.WithCancel(s.leaving)
+	two := h2.New(values, conn, &peer.socket.Socket, h2.Options{
 		Handler: s.Handler, MostHeaderBytes: mostHeaderBytes, Patience: idleTimeout, Log: s.Log,
-		Screen: func(method, uri, authorization string) string { return s.Screen(peer, method, uri, authorization) },
+		Take: func(head h2.Head) h2.Taker { return s.Take(peer, head) },
+		Closed: func() {
+			closed()
+			peer.socket.closed()
+		},
 	})
 	s.peers.Store(peer, nil)
-	defer context.AfterFunc(s.leaving, two.GoAway)()
-	two.Serve()
+	if err := s.Loops.Adopt(&peer.socket.Socket, two); err != nil {
+		s.Log.Warn("cannot serve a connection", "error", err)
+		two.Closed()
+		return
+	}
+	context.AfterFunc(open, two.GoAway)
 }
 
 // Recheck ends the connections whose certificates have expired or are no longer trusted. Only one call may run at a time.

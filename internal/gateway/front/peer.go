@@ -3,10 +3,10 @@ package front
 import (
 	"context"
 	"crypto/x509"
-	"net"
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/poll"
 )
 
 // A Peer is the other end of one connection.
@@ -15,6 +15,7 @@ type Peer struct {
 	User  *identity.User
 	Fault error
 	Since time.Time
+	IP    string
 
 	socket  *socket
 	chain   []*x509.Certificate
@@ -30,12 +31,12 @@ func (p *Peer) hangUp() { _ = p.socket.Close() } // an error means that it is cl
 
 // A socket says when it is closed, whoever has come to own it.
 type socket struct {
-	net.Conn
+	poll.Socket
 	peer   *Peer
 	closed func()
 }
 
 func (s *socket) Close() error {
 	defer s.closed()
-	return s.Conn.Close()
+	return s.Socket.Close()
 }

@@ -5,7 +5,6 @@
 package gate
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -35,12 +34,13 @@ type Gate struct {
 	began   time.Time // at a rest
 	paces   paces
 
-	mu       sync.Mutex
-	queue    *admission.Queue[*Turn]
-	limit    limit
-	ceiling  ceiling
-	seated   int
-	shedding bool // a call of shed is due
+	mu                sync.Mutex
+	queue             *admission.Queue[*Turn]
+	limit             limit
+	ceiling           ceiling
+	seated            int
+	firstDue, lastDue *Turn
+	shedding          bool // a call of shed is due
 }
 
 // New returns an empty gate.
@@ -53,14 +53,41 @@ func New(p Policy) *Gate {
 
 func (g *Gate) now() time.Duration { return time.Since(g.began) }
 
-// A Turn is one request's place at a gate. It must be left.
+// A Turn is one request's seat at a gate. It must be left.
 type Turn struct {
 	gate    *Gate
-	verdict chan bool
+	verdict func(*Turn)
+	next    *Turn // among those whose verdicts are due
+	refused bool
 
 	// The gate's lock guards these.
-	seated, left bool
-	since        time.Duration // when it was seated
+	seated bool
+	since  time.Duration // when it was seated
+}
+
+// unlock then gives the verdicts that have fallen due.
+func (g *Gate) unlock() {
+	t := g.firstDue
+	g.firstDue, g.lastDue = nil, nil
+	g.mu.Unlock()
+	for t != nil {
+		next := t.next
+		if t.next = nil; t.refused {
+			t.verdict(nil)
+		} else {
+			t.verdict(t)
+		}
+		t = next
+	}
+}
+
+func (g *Gate) judge(t *Turn, refused bool) {
+	if g.lastDue == nil {
+		g.firstDue = t
+	} else {
+		g.lastDue.next = t
+	}
+	g.lastDue, t.refused = t, refused
 }
 
 // Bars refuses a request of an account in a namespace if Join has just refused its like. It takes no lock, and makes most of a flood's refusals.
@@ -72,42 +99,35 @@ func (g *Gate) Bars(namespace string, account uint64) bool {
 	})
 }
 
-// Join queues a request, or returns nil if it is refused. It never waits.
-func (g *Gate) Join(namespace string, account uint64) *Turn {
-	t := &Turn{gate: g, verdict: make(chan bool, 1)}
+// Join queues a request, and never waits. verdict gets its seat, or nil if it is refused.
+// That may be before Join returns, or on the goroutine of whoever frees a seat, so it must not wait either.
+func (g *Gate) Join(namespace string, account uint64, verdict func(*Turn)) {
+	t := &Turn{gate: g, verdict: verdict}
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlock()
 	now := g.now()
 	if 0 < g.backlog && g.backlog <= g.queue.Len() {
 		g.queue.Overload(now, g.level)
 	}
 	g.paces.ticket(now, g.level, namespace, account, func(ticket admission.Ticket) bool {
 		if _, ok := g.queue.Push(now, ticket, t); !ok {
-			t = nil
+			g.judge(t, true)
 		}
 		return true
 	})
 	g.seat(now)
-	return t
 }
 
-// Wait reports whether the request has got a seat.
-func (t *Turn) Wait(ctx context.Context) bool {
-	select {
-	case seated := <-t.verdict:
-		return seated
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// Leave gives up the seat, or the place in the queue. served says that the apiserver has done the work, so that the
-// time shows how busy it is. Later calls do nothing.
+// Leave gives up the seat. served says that the apiserver has done the work, so that the
+// time shows how busy it is. Later calls do nothing, nor do those on nil.
 func (t *Turn) Leave(served bool) {
+	if t == nil {
+		return
+	}
 	g := t.gate
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if t.left = true; !t.seated {
+	defer g.unlock()
+	if !t.seated {
 		return
 	}
 	now := g.now()
@@ -122,7 +142,7 @@ func (t *Turn) Leave(served bool) {
 // LeaseTook tells the gate how long an apiserver that it guards took to write a Lease.
 func (g *Gate) LeaseTook(d time.Duration) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlock()
 	g.limit.leases.add(d, g.seated <= g.limit.least)
 	g.seat(g.now())
 }
@@ -135,11 +155,9 @@ func (g *Gate) seat(now time.Duration) {
 		if !ok {
 			break
 		}
-		if !t.left {
-			t.seated, t.since = true, now
-			g.seated++
-			t.verdict <- true
-		}
+		t.seated, t.since = true, now
+		g.seated++
+		g.judge(t, false)
 	}
 	g.limit.used = max(g.limit.used, g.seated)
 	if !g.shedding && g.queue.Len() > 0 {
@@ -150,10 +168,10 @@ func (g *Gate) seat(now time.Duration) {
 
 func (g *Gate) shed() {
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlock()
 	now := g.now()
 	g.shedding = false
-	g.queue.Shed(now, func(t *Turn, _ time.Duration) { t.verdict <- false })
+	g.queue.Shed(now, func(t *Turn, _ time.Duration) { g.judge(t, true) })
 	g.seat(now)
 }
 
@@ -163,6 +181,6 @@ type Stats struct{ Seats, Seated, Waiting int }
 // Stats describes the gate.
 func (g *Gate) Stats() Stats {
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlock()
 	return Stats{min(int(g.limit.seats), int(g.ceiling)), g.seated, g.queue.Len()}
 }

@@ -20,22 +20,27 @@ type source struct {
 	longestWait     time.Duration
 }
 
+func join(g *Gate, namespace string, account uint64) chan *Turn {
+	verdict := make(chan *Turn, 1)
+	g.Join(namespace, account, func(turn *Turn) { verdict <- turn })
+	return verdict
+}
+
 // flood plays sources for ten seconds against an apiserver that serves 1,000 requests a second.
 func flood(t *testing.T, sources ...*source) {
 	synctest.Test(t, func(t *testing.T) {
 		g, cores := New(policy), make(chan struct{}, 4)
 		var all sync.WaitGroup
 		request := func(s *source, namespace string, account uint64) {
-			began, seated := time.Now(), false
-			var waited time.Duration
-			if turn := g.Join(namespace, account); turn != nil {
-				if seated, waited = turn.Wait(t.Context()), time.Since(began); seated {
-					cores <- struct{}{}
-					time.Sleep(4 * time.Millisecond)
-					<-cores
-				}
-				turn.Leave(seated)
+			began := time.Now()
+			turn := <-join(g, namespace, account)
+			seated, waited := turn != nil, time.Since(began)
+			if seated {
+				cores <- struct{}{}
+				time.Sleep(4 * time.Millisecond)
+				<-cores
 			}
+			turn.Leave(seated)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if s.longestWait = max(s.longestWait, waited); seated {
@@ -89,7 +94,8 @@ func TestQuietNodesPassNoisyOnesInTheirNamespace(t *testing.T) {
 func TestBarsRefuseOnlyTheFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(policy)
-		for g.Join("shop", 1) != nil {
+		for verdict := join(g, "shop", 1); len(verdict) == 0 || <-verdict != nil; {
+			verdict = join(g, "shop", 1)
 		}
 		if !g.Bars("shop", 1) || g.Bars("shop", 2) || g.Bars("quiet", 1) {
 			t.Fatal("the flood is not barred, or another is")
@@ -105,7 +111,7 @@ func TestSeatsDoNotGrowWhileNothingFinishes(t *testing.T) {
 		g := New(policy)
 		before := g.Stats().Seats
 		for range 2000 {
-			g.Join("shop", 1)
+			join(g, "shop", 1)
 			g.LeaseTook(time.Millisecond)
 			time.Sleep(time.Millisecond)
 		}

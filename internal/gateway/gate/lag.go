@@ -2,8 +2,6 @@ package gate
 
 import (
 	"context"
-	"encoding/binary"
-	"os"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/pause"
@@ -36,32 +34,16 @@ func (c ceiling) after(lag time.Duration, seated int) ceiling {
 	return max(min(c, ceiling(2*seated))*(1-fall), lowestCeiling)
 }
 
-// FollowLag gives the gate a ceiling until ctx ends. It measures the lag with a pipe, which waits in the same line as the sockets.
-func (g *Gate) FollowLag(ctx context.Context) error {
-	out, in, err := os.Pipe()
-	if err != nil {
-		return err
+// FollowLag gives the gate a ceiling, and returns when ctx ends.
+func (g *Gate) FollowLag(ctx context.Context, lag func() time.Duration) {
+	for pause.For(ctx, lagEvery) {
+		g.lagged(lag())
 	}
-	go func() {
-		defer in.Close()
-		for pause.For(ctx, lagEvery) && binary.Write(in, binary.NativeEndian, g.now()) == nil {
-		}
-	}()
-	go func() {
-		defer out.Close()
-		for sent := make([]byte, 4<<10); ; { // all that have gathered count as one, the oldest
-			if _, err := out.Read(sent); err != nil {
-				return
-			}
-			g.lagged(g.now() - time.Duration(binary.NativeEndian.Uint64(sent)))
-		}
-	}()
-	return nil
 }
 
 func (g *Gate) lagged(lag time.Duration) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
+	defer g.unlock()
 	g.ceiling = g.ceiling.after(lag, g.seated)
 	g.seat(g.now())
 }

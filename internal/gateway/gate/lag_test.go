@@ -13,14 +13,14 @@ func TestSeatsFallWithTheLagAndReturn(t *testing.T) {
 		g := New(Policy{Level: admission.Bulk, LeastSeats: MostSeats})
 		var turns []*Turn
 		for range 500 {
-			turns = append(turns, g.Join("shop", 1))
+			turns = append(turns, <-join(g, "shop", 1))
 		}
 		for range 10 {
 			g.lagged(100 * time.Millisecond)
 		}
 		for _, turn := range turns {
 			turn.Leave(false)
-			g.Join("shop", 1)
+			join(g, "shop", 1)
 		}
 		if got := g.Stats(); got != (Stats{lowestCeiling, lowestCeiling, 500 - lowestCeiling}) {
 			t.Errorf("while the gateway lags: %+v", got)

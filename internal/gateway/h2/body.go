@@ -12,15 +12,13 @@ import (
 
 // inbound is the state of a request's body.
 type inbound struct {
-	unread   []byte
-	window   int   // what the client may still send
-	owed     int64 // of the length that it has stated, or below 0
-	ended    bool
-	err      error // why no more is read
-	deadline time.Time
+	unread []byte
+	window int   // what the client may still send
+	owed   int64 // of the length that it has stated, or below 0
+	ended  bool
 }
 
-func (s *stream) receiveLocked(data []byte, used int, last bool) error {
+func (s *Stream) receiveLocked(data []byte, used int, last bool) error {
 	in, size := &s.in, int64(len(data))
 	switch {
 	case in.ended:
@@ -30,13 +28,20 @@ func (s *stream) receiveLocked(data []byte, used int, last bool) error {
 	case in.owed >= 0 && (size > in.owed || last && size < in.owed):
 		return malformed(s.id)
 	}
-	in.unread, in.window, in.owed, in.ended = append(in.unread, data...), in.window-used, in.owed-size, last
-	s.changed.Broadcast()
+	if _, refused := s.taker.(Refusal); !refused {
+		in.unread = append(in.unread, data...)
+	}
+	in.window, in.owed, in.ended = in.window-used, in.owed-size, last
+	if s.taker == nil {
+		s.resumeLocked()
+	} else if last {
+		s.conn.due, in.unread = append(s.conn.due, notice{stream: s, arrived: true, body: in.unread}), nil
+	}
 	return nil
 }
 
 // A body reads a stream.
-type body struct{ *stream }
+type body struct{ *handler }
 
 func (b body) Read(p []byte) (int, error) {
 	c, in := b.conn, &b.in
@@ -44,12 +49,12 @@ func (b body) Read(p []byte) (int, error) {
 	defer c.mu.Unlock()
 	for {
 		switch free := Window - len(in.unread) - in.window; {
-		case b.err != nil || in.err != nil:
-			return 0, cmp.Or(b.err, in.err)
+		case b.err != nil || b.readErr != nil:
+			return 0, cmp.Or(b.err, b.readErr)
 		case free > Window/4 && !in.ended:
 			in.window += free
 			queued(c.framer.WriteWindowUpdate(b.id, uint32(free)))
-			c.out.flushLocked()
+			c.out.flush()
 		case len(in.unread) > 0:
 			n := copy(p, in.unread)
 			in.unread = in.unread[n:]
@@ -63,8 +68,8 @@ func (b body) Read(p []byte) (int, error) {
 }
 
 func (b body) waitLocked() {
-	if !b.in.deadline.IsZero() {
-		defer time.AfterFunc(time.Until(b.in.deadline), func() { b.fail(os.ErrDeadlineExceeded) }).Stop()
+	if !b.deadline.IsZero() {
+		defer time.AfterFunc(time.Until(b.deadline), func() { b.fail(os.ErrDeadlineExceeded) }).Stop()
 	}
 	b.changed.Wait()
 }
@@ -77,14 +82,14 @@ func (b body) Close() error {
 func (b body) fail(err error) {
 	b.conn.mu.Lock()
 	defer b.conn.mu.Unlock()
-	b.in.err = err
+	b.readErr = err
 	b.changed.Broadcast()
 }
 
 // SetReadDeadline is for http.ResponseController. It holds for later reads of the body.
-func (s *stream) SetReadDeadline(deadline time.Time) error {
+func (s *handler) SetReadDeadline(deadline time.Time) error {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.in.deadline = deadline
+	s.deadline = deadline
 	return nil
 }

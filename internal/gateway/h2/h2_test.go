@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"pgregory.net/rapid"
+
+	"example.com/keyspace.git/internal/gateway/poll"
 )
 
 const patience = 30 * time.Second
@@ -28,7 +31,8 @@ func check(t testing.TB, err error) {
 	}
 }
 
-// A server screens out /refused, holds /held until its stream ends and /stuck until the test does, and echoes the rest.
+// A server refuses /refused, has takers echo /taken and hold /taken/held,
+// holds /held until its stream ends and /stuck until the test does, and echoes the rest.
 type server struct {
 	t       testing.TB
 	address string
@@ -62,23 +66,51 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (s *server) take(head Head) Taker {
+	switch head.URI {
+	case "/refused":
+		return Refusal("2")
+	case "/taken", "/taken/held":
+		s.running.Add(1)
+		return &taker{server: s, holds: head.URI != "/taken"}
+	default:
+		return nil
+	}
+}
+
+type taker struct {
+	*server
+	holds  bool
+	stream *Stream
+}
+
+func (t *taker) Arrived(s *Stream, body []byte) {
+	if t.stream = s; !t.holds {
+		s.Answer(http.StatusOK, nil, body)
+	}
+}
+
+func (t *taker) Sent(int)  {}
+func (t *taker) Gone()     { t.stream.Abort() }
+func (t *taker) Released() { t.running.Add(-1) }
+
 func serve(t testing.TB, patience time.Duration) *server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { listener.Close() })
 	s := &server{t: t, address: listener.Addr().String()}
-	o := Options{Handler: s, MostHeaderBytes: 64 << 10, Patience: patience, Log: slog.Default(), Screen: func(_, uri, _ string) string {
-		return map[string]string{"/refused": "2"}[uri]
-	}}
+	o := Options{Handler: s, MostHeaderBytes: 64 << 10, Patience: patience, Log: slog.Default(), Take: s.take, Closed: func() { s.running.Add(-1) }}
+	loops, err := poll.Start(t.Context(), 2)
+	check(t, err)
 	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+		for tcp, err := listener.Accept(); err == nil; tcp, err = listener.Accept() {
 			s.running.Add(1)
-			c := New(t.Context(), socket, o)
+			socket := &poll.Socket{Conn: tcp}
+			c := New(t.Context(), socket, socket, o)
 			s.last.Store(c)
-			go func() {
-				defer s.running.Add(-1)
-				c.Serve()
-			}()
+			if loops.Adopt(socket, c) != nil {
+				c.Closed()
+			}
 		}
 	}()
 	return s
@@ -174,7 +206,7 @@ func TestStreamsOfAllSizesShareAConnection(t *testing.T) {
 	var all sync.WaitGroup
 	for i := range 60 {
 		all.Go(func() {
-			sent, path, want := strings.Repeat(fmt.Sprint(i, ","), 1+i*i*i/4), "/", "200"
+			sent, path, want := strings.Repeat(fmt.Sprint(i, ","), 1+i*i*i/4), []string{"/", "/taken"}[i%2], "200"
 			if i%3 == 0 && len(sent) <= Window {
 				path, want = "/refused", "4292"
 			} else {
@@ -251,6 +283,32 @@ func TestFramesGetTheirAnswers(t *testing.T) {
 			_ = r.WriteWindowUpdate(1, 9)
 			r.expect(`1 "d"`, `1 ""`)
 		},
+		"a taker's answer keeps to its window": func(r *raw) {
+			_ = r.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+			r.post(1, "/taken", false, "content-length 3")
+			r.send(1, true, "abc")
+			r.expect("1 200", `1 "a"`)
+			_ = r.WriteWindowUpdate(1, 9)
+			r.expect(`1 "bc"`)
+		},
+		"a frame may come a byte at a time": func(r *raw) {
+			var frame bytes.Buffer
+			_ = http2.NewFramer(&frame, nil).WritePing(false, [8]byte{})
+			for frame.Len() > 0 {
+				_, _ = r.socket.Write(frame.Next(1))
+				time.Sleep(time.Millisecond)
+			}
+			r.expect("pong")
+		},
+		"headers have a limit": func(r *raw) {
+			r.post(1, "/", true, slices.Repeat([]string{"a " + strings.Repeat("a", 1000)}, 70)...)
+			r.expect("1 PROTOCOL_ERROR")
+			_ = r.WriteHeaders(http2.HeadersFrameParam{StreamID: 3})
+			for range 2 * (64 << 10) / frameHeaderBytes {
+				_ = r.WriteContinuation(3, false, nil)
+			}
+			r.expect("away 1 PROTOCOL_ERROR", "end")
+		},
 		"a slow body misses its deadline": func(r *raw) {
 			r.post(1, "/hurried", false)
 			r.expect("1 200", `1 "i/o timeout"`, `1 ""`, "1 NO_ERROR")
@@ -292,6 +350,8 @@ func TestClientsThatAreIdleOrDoNotReadAreDropped(t *testing.T) {
 	check(t, deaf.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 30}))
 	check(t, deaf.WriteWindowUpdate(0, 1<<30))
 	deaf.post(1, "/endless", true)
+	watching.post(3, "/taken", false, "content-length 1")
+	watching.expect("3 CANCEL")
 	idle.expect("away 0 NO_ERROR", "end")
 	s.await(2)
 	watching.ping()
@@ -306,7 +366,7 @@ func TestNoFramesLeaveAnythingBehind(t *testing.T) {
 			id, size := (next-2*rapid.Uint32Range(1, 3).Draw(t, "age"))%next, rapid.SampledFrom([]uint32{1, 0, 100, frameBytes}).Draw(t, "size")
 			switch ended := rapid.Bool().Draw(t, "ended"); rapid.IntRange(0, 7).Draw(t, "kind") {
 			case 0, 1:
-				r.post(next, rapid.SampledFrom([]string{"/", "/refused", "/held", "/endless", "/trailers"}).Draw(t, "path"), ended, fmt.Sprint("content-length ", size))
+				r.post(next, rapid.SampledFrom([]string{"/", "/refused", "/held", "/endless", "/trailers", "/taken", "/taken/held"}).Draw(t, "path"), ended, fmt.Sprint("content-length ", size))
 				next += 2
 			case 2, 3:
 				r.send(id, ended, strings.Repeat("a", int(size)))

@@ -1,16 +1,17 @@
 package h2
 
 import (
-	"bytes"
+	"encoding/binary"
 	"net"
 	"sync"
-	"time"
+
+	"golang.org/x/net/http2"
 )
 
-// mostQueuedBytes of output make handlers wait, and twice that the reader, since any frame that it reads may need an answer.
+// mostQueuedBytes of data are written without waiting for a flush.
 const mostQueuedBytes = 32 << 10
 
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // queued takes the result of writing a frame to an output, which fails only for a frame that cannot exist.
 func queued(err error) {
@@ -19,66 +20,77 @@ func queued(err error) {
 	}
 }
 
-// An output holds a connection's frames until they are written. It has no goroutine: whoever flushes it
-// writes, unless another is writing, who then sees to the rest. The Locked methods let go of the lock meanwhile.
+// An output gathers a connection's frames into few writes. Its methods need the connection's lock, and never wait.
 type output struct {
-	socket  net.Conn
-	written sync.Cond
-	frames  *bytes.Buffer // nil while there are none, so that an idle connection is small
-	writes  uint64
-	writing uint64 // the number of the write under way, or 0
+	conn   net.Conn
+	frames *[]byte // nil while there are none, so that an idle connection is small
 }
 
-func (o *output) init(mu *sync.Mutex, socket net.Conn) { o.written.L, o.socket = mu, socket }
+func (o *output) Write(p []byte) (int, error) {
+	o.add(p...)
+	return len(p), nil
+}
 
-// Write needs the lock.
-func (o *output) Write(frame []byte) (int, error) {
+func (o *output) add(p ...byte) {
 	if o.frames == nil {
-		o.frames = buffers.Get().(*bytes.Buffer)
+		o.frames = buffers.Get().(*[]byte)
+		*o.frames = (*o.frames)[:0]
 	}
-	return o.frames.Write(frame)
+	*o.frames = append(*o.frames, p...)
 }
 
-func (o *output) holdsLocked(bytes int) bool { return o.frames != nil && o.frames.Len() >= bytes }
+// frame spares the framer, which would keep a buffer of the largest frame for each connection.
+func (o *output) frame(kind http2.FrameType, flags http2.Flags, id uint32, payload []byte) {
+	n := len(payload)
+	o.add(byte(n>>16), byte(n>>8), byte(n), byte(kind), byte(flags), byte(id>>24), byte(id>>16), byte(id>>8), byte(id))
+	o.add(payload...)
+}
 
-// flushLocked keeps its caller for one write at most.
-func (o *output) flushLocked() {
-	if o.writing != 0 || o.frames == nil {
-		return
+func flagIf(set bool, flag http2.Flags) http2.Flags {
+	if set {
+		return flag
 	}
-	frames := o.frames
-	o.writes++
-	o.frames, o.writing = nil, o.writes
-	o.written.L.Unlock()
-	if _, err := o.socket.Write(frames.Bytes()); err != nil {
-		_ = o.socket.SetDeadline(time.Now()) // which ends the reader, unless the socket is closed already
+	return 0
+}
+
+func (o *output) data(id uint32, data []byte, last bool) {
+	if o.frame(http2.FrameData, flagIf(last, http2.FlagDataEndStream), id, data); len(*o.frames) >= mostQueuedBytes {
+		o.flush()
 	}
-	frames.Reset()
-	buffers.Put(frames)
-	o.written.L.Lock()
-	o.writing = 0
-	if o.written.Broadcast(); o.frames != nil {
-		go o.flush()
+}
+
+// headers writes each field out in full, so a connection needs no table for them.
+func (o *output) headers(id uint32, last bool, lists ...[]Field) {
+	const emptyTable, literal = 0x20, 0 // saying the first obeys any limit that the peer has set
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	*buffer = append((*buffer)[:0], emptyTable)
+	for _, fields := range lists {
+		for _, field := range fields {
+			*buffer = appendText(appendText(append(*buffer, literal), field.Name), field.Value)
+		}
 	}
+	kind, flags := http2.FrameHeaders, flagIf(last, http2.FlagHeadersEndStream)
+	for block := *buffer; len(block) > 0; kind, flags = http2.FrameContinuation, 0 {
+		n := min(len(block), frameBytes)
+		o.frame(kind, flags|flagIf(n == len(block), http2.FlagHeadersEndHeaders), id, block[:n])
+		block = block[n:]
+	}
+}
+
+// appendText appends a string literal of RFC 7541, with no Huffman code.
+func appendText(b []byte, text string) []byte {
+	const longer = 127
+	if b = append(b, byte(min(len(text), longer))); len(text) >= longer {
+		b = binary.AppendUvarint(b, uint64(len(text)-longer))
+	}
+	return append(b, text...)
 }
 
 func (o *output) flush() {
-	o.written.L.Lock()
-	defer o.written.L.Unlock()
-	o.flushLocked()
-}
-
-// advanceLocked returns once a write has ended.
-func (o *output) advanceLocked() {
-	if o.writing != 0 {
-		o.written.Wait()
-	} else {
-		o.flushLocked()
-	}
-}
-
-func (o *output) drainLocked() {
-	for o.writing != 0 || o.frames != nil {
-		o.advanceLocked()
+	if o.frames != nil {
+		_, _ = o.conn.Write(*o.frames) // a socket that fails closes itself
+		buffers.Put(o.frames)
+		o.frames = nil
 	}
 }

@@ -8,29 +8,27 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
-	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
-// A head is what a request is screened by.
-type head struct {
-	method, uri, authority, authorization string
-	length                                int64 // of the body, or -1
+// A Head is a request without its body.
+type Head struct {
+	Method, URI, Authority string
+	Length                 int64 // of the body, or -1
+	Fields                 []Field
 }
 
-// headOf reports whether the headers are those of a request. The framer has checked each by itself.
-func headOf(f *http2.MetaHeadersFrame) (h head, ok bool) {
-	h = head{method: f.PseudoValue("method"), uri: f.PseudoValue("path"), authority: f.PseudoValue("authority"), length: -1}
-	for _, field := range f.RegularFields() {
+// headOf reports whether the headers are those of a request. Each has been checked by itself.
+func headOf(b *headerBlock) (h Head, ok bool) {
+	pseudo := b.fields[:b.pseudo]
+	h = Head{Value(pseudo, ":method"), Value(pseudo, ":path"), Value(pseudo, ":authority"), -1, b.fields[b.pseudo:]}
+	for _, field := range h.Fields {
 		switch field.Name {
-		case "authorization":
-			h.authorization = cmp.Or(h.authorization, field.Value)
 		case "content-length":
 			length, err := strconv.ParseUint(field.Value, 10, 63)
-			if err != nil || h.length >= 0 || f.StreamEnded() && length > 0 {
+			if err != nil || h.Length >= 0 || b.last && length > 0 {
 				return h, false
 			}
-			h.length = int64(length)
+			h.Length = int64(length)
 		case "te":
 			if field.Value != "trailers" {
 				return h, false
@@ -39,16 +37,16 @@ func headOf(f *http2.MetaHeadersFrame) (h head, ok bool) {
 			return h, false
 		}
 	}
-	if f.StreamEnded() {
-		h.length = 0
+	if b.last {
+		h.Length = 0
 	}
 	isToken := httpguts.ValidHeaderFieldName
-	return h, !f.Truncated && isToken(h.method) && strings.HasPrefix(h.uri, "/") && f.PseudoValue("scheme") != "" && f.PseudoValue("protocol") == ""
+	return h, isToken(h.Method) && strings.HasPrefix(h.URI, "/") && Value(pseudo, ":scheme") != "" && Value(pseudo, ":status") == ""
 }
 
-func (h head) request(fields []hpack.HeaderField) (r *http.Request, ok bool) {
-	header, values := make(http.Header, len(fields)), make([]string, len(fields))
-	for i, field := range fields {
+func (h Head) request() (r *http.Request, ok bool) {
+	header, values := make(http.Header, len(h.Fields)), make([]string, len(h.Fields))
+	for i, field := range h.Fields {
 		if name := http.CanonicalHeaderKey(field.Name); header[name] == nil {
 			values[i] = field.Value
 			header[name] = values[i : i+1 : i+1]
@@ -59,10 +57,10 @@ func (h head) request(fields []hpack.HeaderField) (r *http.Request, ok bool) {
 	if crumbs := header["Cookie"]; len(crumbs) > 1 {
 		header.Set("Cookie", strings.Join(crumbs, "; "))
 	}
-	u, err := url.ParseRequestURI(h.uri)
+	u, err := url.ParseRequestURI(h.URI)
 	r = &http.Request{
-		Method: h.method, URL: u, RequestURI: h.uri, Proto: "HTTP/2.0", ProtoMajor: 2,
-		Host: cmp.Or(h.authority, header.Get("Host")), Header: header, ContentLength: h.length,
+		Method: h.Method, URL: u, RequestURI: h.URI, Proto: "HTTP/2.0", ProtoMajor: 2,
+		Host: cmp.Or(h.Authority, header.Get("Host")), Header: header, ContentLength: h.Length,
 	}
 	return r, err == nil && httpguts.ValidHostHeader(r.Host)
 }

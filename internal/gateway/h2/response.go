@@ -3,7 +3,6 @@ package h2
 import (
 	"cmp"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
@@ -12,7 +11,7 @@ import (
 // A response is a stream's http.ResponseWriter. It queues frames, and writes only when it must, so a small answer takes one write.
 // It adds no header, and takes the headers as they are when the body begins.
 type response struct {
-	*stream
+	*handler
 	header   http.Header
 	status   int
 	begun    bool
@@ -32,17 +31,27 @@ func (w *response) WriteHeader(status int) {
 	w.conn.mu.Lock()
 	defer w.conn.mu.Unlock()
 	w.queueHeadLocked(status, false)
-	w.conn.out.drainLocked()
+	w.conn.out.flush()
 }
 
 func (w *response) queueHeadLocked(status int, last bool) {
 	if w.err != nil {
 		return
 	}
-	b := newBlock()
-	b.add(":status", strconv.Itoa(status))
-	b.addAll(w.header)
-	b.queueLocked(w.conn, w.id, last)
+	w.conn.out.headers(w.id, last, statusField(status), FieldsOf(w.header))
+}
+
+// FieldsOf leaves out any header that HTTP cannot carry.
+func FieldsOf(header http.Header) []Field {
+	fields := make([]Field, 0, len(header))
+	for name, values := range header {
+		for _, value := range values {
+			if httpguts.ValidHeaderFieldName(name) && httpguts.ValidHeaderFieldValue(value) {
+				fields = append(fields, Field{Name: strings.ToLower(name), Value: value})
+			}
+		}
+	}
+	return fields
 }
 
 func (w *response) beginLocked(last bool) {
@@ -60,14 +69,8 @@ func (w *response) Write(p []byte) (n int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for w.beginLocked(false); n < len(p) && w.err == nil; {
-		switch size := min(int64(len(p)-n), frameBytes, w.sendWindow, c.sendWindow); {
-		case c.out.holdsLocked(mostQueuedBytes), size <= 0 && c.out.holdsLocked(1):
-			c.out.advanceLocked()
-		case size <= 0:
+		if n = len(p) - len(c.sendLocked(w.id, &w.credit, p[n:], false)); n < len(p) {
 			w.changed.Wait()
-		default:
-			queued(c.framer.WriteData(w.id, false, p[n:][:size]))
-			n, w.sendWindow, c.sendWindow = n+int(size), w.sendWindow-size, c.sendWindow-size
 		}
 	}
 	return n, w.err
@@ -77,18 +80,16 @@ func (w *response) Flush() {
 	w.conn.mu.Lock()
 	defer w.conn.mu.Unlock()
 	w.beginLocked(false)
-	w.conn.out.flushLocked()
+	w.conn.out.flush()
 }
 
 func (w *response) finishLocked() {
 	switch trailers := w.trailers(); {
 	case len(trailers) > 0:
 		w.beginLocked(false)
-		b := newBlock()
-		b.addAll(trailers)
-		b.queueLocked(w.conn, w.id, true)
+		w.conn.out.headers(w.id, true, FieldsOf(trailers))
 	case w.begun:
-		queued(w.conn.framer.WriteData(w.id, true, nil))
+		w.conn.out.data(w.id, nil, true)
 	default:
 		w.beginLocked(true)
 	}

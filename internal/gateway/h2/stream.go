@@ -3,42 +3,57 @@ package h2
 import (
 	"context"
 	"net/http"
-	"runtime/debug"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 )
 
-// A stream is one request that has a handler.
-type stream struct {
-	conn    *Conn
-	id      uint32
-	cancel  context.CancelFunc
-	changed sync.Cond // of err, sendWindow or in
+// A Stream is one request, which has either a taker or a handler.
+type Stream struct {
+	conn   *Conn
+	id     uint32
+	err    error // why it has ended
+	credit int64
+	in     inbound
 
-	err        error // why it has ended
-	sendWindow int64
-	in         inbound
+	taker    Taker
+	unsent   []byte
+	finished bool // the taker has given all of its answer
+
+	handler *handler
 }
 
-func (c *Conn) startLocked(id uint32, r *http.Request, ended bool) {
-	ctx, cancel := context.WithCancel(c.values)
-	s := &stream{conn: c, id: id, cancel: cancel, sendWindow: c.firstSendWindow, in: inbound{window: Window, owed: r.ContentLength, ended: ended}}
-	s.changed.L, c.streams[id] = &c.mu, s
-	if r.RemoteAddr, r.Body = c.remote, http.NoBody; !ended {
-		r.Body = body{s}
+// A handler is the goroutine of a stream.
+type handler struct {
+	*Stream
+	cancel   context.CancelFunc
+	changed  sync.Cond // of the stream
+	readErr  error     // why no more of the body is read
+	deadline time.Time // for reading it
+}
+
+// startHandlerLocked reports false for a malformed request.
+func (s *Stream) startHandlerLocked(head Head, ended bool) bool {
+	r, ok := head.request()
+	if !ok {
+		return false
 	}
-	go s.serve(r.WithContext(ctx))
+	ctx, cancel := context.WithCancel(s.conn.values)
+	s.handler = &handler{Stream: s, cancel: cancel, changed: sync.Cond{L: &s.conn.mu}}
+	if r.RemoteAddr, r.Body = s.conn.socket.RemoteAddr().String(), http.NoBody; !ended {
+		r.Body = body{s.handler}
+	}
+	go s.handler.serve(r.WithContext(ctx))
+	return true
 }
 
-func (s *stream) serve(r *http.Request) {
-	c, w := s.conn, &response{stream: s, header: http.Header{}, bodiless: r.Method == http.MethodHead}
+func (s *handler) serve(r *http.Request) {
+	c, w := s.conn, &response{handler: s, header: http.Header{}, bodiless: r.Method == http.MethodHead}
 	defer func() {
 		panicked := recover()
-		if panicked != nil && panicked != http.ErrAbortHandler { //nolint:errorlint // net/http's own test
-			c.options.Log.Error("a handler has panicked", "with", panicked, "stack", string(debug.Stack()))
-		}
+		c.report(panicked)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		switch {
@@ -61,10 +76,23 @@ func (s *stream) serve(r *http.Request) {
 	c.options.Handler.ServeHTTP(w, r)
 }
 
-func (s *stream) endLocked(why error) {
-	if s.err == nil {
-		s.err, s.in.unread = why, nil
-		s.cancel()
-		s.changed.Broadcast()
+// resumeLocked lets a stream go on with whatever it has waited for.
+func (s *Stream) resumeLocked() {
+	if s.handler != nil {
+		s.handler.changed.Broadcast()
+	} else if len(s.unsent) > 0 {
+		s.unsent = s.sendLocked(s.unsent)
 	}
+}
+
+func (s *Stream) endLocked(why error) {
+	if s.err != nil {
+		return
+	}
+	if s.err, s.in.unread = why, nil; s.taker != nil {
+		s.abandonLocked()
+		return
+	}
+	s.handler.cancel()
+	s.resumeLocked()
 }

@@ -36,12 +36,17 @@ func Published(data map[string]string) (ProxyHeaders, error) {
 // Strip removes them from a request.
 func (p ProxyHeaders) Strip(r *http.Request) {
 	for name := range r.Header {
-		for _, prefix := range p {
-			if len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix) {
-				delete(r.Header, name)
-			}
+		if p.Cover(name) {
+			delete(r.Header, name)
 		}
 	}
+}
+
+// Cover reports whether a header is one of them.
+func (p ProxyHeaders) Cover(name string) bool {
+	return slices.ContainsFunc(p, func(prefix string) bool {
+		return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
+	})
 }
 
 // Name makes a request speak for a user and nobody else. What it asks to impersonate is left for the apiserver to judge.

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -13,14 +14,16 @@ import (
 	x509request "k8s.io/apiserver/pkg/authentication/request/x509"
 	"k8s.io/apiserver/pkg/authentication/user"
 
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // A User is whom a caller's certificate names.
 type User struct {
 	user.Info
-	Node  bool
-	Until time.Time // when the certificate ends, or one that vouches for it
+	Node   bool
+	Until  time.Time  // when the certificate ends, or one that vouches for it
+	Fields []h2.Field // that name the user to an apiserver
 }
 
 // UserOf checks the certificates that a caller has shown. If there are none, it finds neither a user nor a fault.
@@ -42,5 +45,7 @@ func (c *Credentials) UserOf(chain []*x509.Certificate) (*User, error) {
 			return nil, fmt.Errorf("a header cannot carry the name %q", name)
 		}
 	}
-	return &User{Info: named.User, Node: slices.Contains(named.User.GetGroups(), user.NodesGroup), Until: until}, nil
+	naming := &http.Request{Header: http.Header{}}
+	Standard.Name(naming, named.User)
+	return &User{Info: named.User, Fields: h2.FieldsOf(naming.Header), Node: slices.Contains(named.User.GetGroups(), user.NodesGroup), Until: until}, nil
 }

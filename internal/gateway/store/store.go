@@ -34,7 +34,7 @@ var (
 	errNoTTLLease = fmt.Errorf("%w: its TTL lease is gone", ErrUnapplied)
 )
 
-// A Shard is safe for concurrent use.
+// A Shard is safe for concurrent use. Its methods that take a function never wait. They call it once, perhaps before they return, and it must not wait either.
 type Shard struct {
 	routers []router
 	ttl     ttlLeases
@@ -56,14 +56,18 @@ type Copy struct {
 	Revision int64 // at which it was written
 }
 
-// Peek returns a copy that may be stale.
-func (s *Shard) Peek(key string) (Copy, error) {
-	found, _, err := s.get(key, true)
-	return found, beforeAnyWrite(err)
+// Peek gives done a copy that may be stale.
+func (s *Shard) Peek(key string, done func(Copy, error)) {
+	s.call(pb.KV_Range_FullMethodName, rangeOf(key, true), func(reply []byte, err error) {
+		found, _, err := copyIn(reply, err)
+		done(found, beforeAnyWrite(err))
+	})
 }
 
-// Get returns the present copy, and its TTL lease or 0.
-func (s *Shard) Get(key string) (found Copy, lease int64, err error) { return s.get(key, false) }
+// Get waits for the present copy, and its TTL lease or 0.
+func (s *Shard) Get(key string) (found Copy, lease int64, err error) {
+	return copyIn(s.await(pb.KV_Range_FullMethodName, rangeOf(key, false)))
+}
 
 // GrantedTTL returns the seconds for which a TTL lease was granted. It fails unless that was through the same ports.
 func (s *Shard) GrantedTTL(lease int64) (int64, error) {
@@ -71,15 +75,17 @@ func (s *Shard) GrantedTTL(lease int64) (int64, error) {
 	return s.askInt(pb.Lease_LeaseTimeToLive_FullMethodName, idField, lease, grantedField)
 }
 
-func (s *Shard) get(key string, serializable bool) (found Copy, lease int64, err error) {
+func rangeOf(key string, serializable bool) []byte {
+	return etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key), Limit: 1, Serializable: serializable})
+}
+
+func copyIn(reply []byte, failure error) (found Copy, lease int64, err error) {
 	const kvsField = 2
-	c := calls.Get().(*call)
-	defer calls.Put(c)
-	if err := s.do(c, pb.KV_Range_FullMethodName, etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key), Limit: 1, Serializable: serializable})); err != nil {
-		return found, 0, err
+	if failure != nil {
+		return found, 0, failure
 	}
 	var kv etcdwire.KeyValue
-	err = kv.Parse(etcdwire.Bytes(c.reply, kvsField))
+	err = kv.Parse(etcdwire.Bytes(reply, kvsField))
 	return Copy{bytes.Clone(kv.Value), kv.Mod}, kv.Lease, err
 }
 
@@ -87,24 +93,37 @@ func (s *Shard) get(key string, serializable bool) (found Copy, lease int64, err
 func (s *Shard) SetTTL(seconds int64) { s.ttl.set(seconds) }
 
 // Swap writes a key if it was last written at the expected revision, or for 0 if it is missing.
-// It returns the write's revision, or 0 if the key was otherwise.
-func (s *Shard) Swap(key string, expected int64, value []byte) (revision int64, err error) {
-	const headerField, succeededField, revisionField = 1, 2, 3
-	lease, err := s.ttl.take(time.Now())
-	if err != nil {
-		return 0, err
+// It gives done the write's revision, or 0 if the key was otherwise.
+func (s *Shard) Swap(key string, expected int64, value []byte, done func(revision int64, err error)) {
+	if lease, asking := s.ttl.tryTake(time.Now()); asking == nil {
+		s.swap(key, expected, lease, value, done)
+		return
 	}
-	c := calls.Get().(*call)
-	defer calls.Put(c)
-	c.request = etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append(c.request[:0], func(b []byte) []byte { return append(b, value...) })
-	if err := s.do(c, pb.KV_Txn_FullMethodName, c.request); err != nil {
-		if errors.Is(err, errNoTTLLease) {
-			s.ttl.drop(lease)
+	go func() {
+		if lease, err := s.ttl.take(time.Now()); err != nil {
+			done(0, err)
+		} else {
+			s.swap(key, expected, lease, value, done)
 		}
-		return 0, err
+	}()
+}
+
+var requests = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *Shard) swap(key string, expected, lease int64, value []byte, done func(int64, error)) {
+	request := requests.Get().(*[]byte)
+	defer requests.Put(request)
+	*request = etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append((*request)[:0], func(b []byte) []byte { return append(b, value...) })
+	s.call(pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) { done(swappedAt(reply, s.ttl.learn(lease, err))) })
+}
+
+func swappedAt(reply []byte, failure error) (revision int64, _ error) {
+	const headerField, succeededField, revisionField = 1, 2, 3
+	if failure != nil {
+		return 0, failure
 	}
-	succeeded, ok := etcdwire.Int(c.reply, succeededField)
-	if revision, _ = etcdwire.Int(etcdwire.Bytes(c.reply, headerField), revisionField); !ok || revision <= 0 {
+	succeeded, ok := etcdwire.Int(reply, succeededField)
+	if revision, _ = etcdwire.Int(etcdwire.Bytes(reply, headerField), revisionField); !ok || revision <= 0 {
 		return 0, etcdwire.ErrMalformed
 	}
 	if succeeded == 0 {
@@ -129,46 +148,43 @@ func beforeAnyWrite(err error) error {
 
 // askInt makes a call about a TTL lease, whose request has one integer field, and returns one of the reply's, which must not be 0.
 func (s *Shard) askInt(method string, field byte, value int64, replyField byte) (int64, error) {
-	c := calls.Get().(*call)
-	defer calls.Put(c)
-	if err := s.do(c, method, etcdwire.AppendInt(nil, field, value)); err != nil {
+	reply, err := s.await(method, etcdwire.AppendInt(nil, field, value))
+	if err != nil {
 		return 0, err
 	}
-	if answer, _ := etcdwire.Int(c.reply, replyField); answer != 0 {
+	if answer, _ := etcdwire.Int(reply, replyField); answer != 0 {
 		return answer, nil
 	}
 	return 0, errNoTTLLease
 }
 
-// A call is the memory of one exchange, which later ones use again.
-type call struct {
-	request, reply []byte
-	finished       chan *status.Status
-	finish         func([]byte, *status.Status)
-}
-
-var calls = sync.Pool{New: func() any {
-	c := &call{finished: make(chan *status.Status, 1)}
-	c.finish = func(reply []byte, failure *status.Status) {
-		c.reply = append(c.reply[:0], reply...)
-		c.finished <- failure
-	}
-	return c
-}}
-
-// do leaves the reply in c.
-func (s *Shard) do(c *call, method string, request []byte) error {
+// call copies the request, and lends done the reply.
+func (s *Shard) call(method string, request []byte, done func(reply []byte, err error)) {
 	r, conn := choose(s.routers)
-	if conn == nil || !conn.Go(method, request, Timeout, c.finish) {
-		return ErrUnapplied
+	if conn == nil {
+		done(nil, ErrUnapplied)
+		return
 	}
 	r.owed.Add(1)
-	failure := <-c.finished
-	r.owed.Add(-1)
-	if failure.Code() == codes.DeadlineExceeded {
-		conn.Close()
+	if !conn.Go(method, request, Timeout, func(reply []byte, failure *status.Status) {
+		if r.owed.Add(-1); failure.Code() == codes.DeadlineExceeded {
+			conn.Close()
+		}
+		done(reply, errorOf(failure))
+	}) {
+		r.owed.Add(-1)
+		done(nil, ErrUnapplied)
 	}
-	return errorOf(failure)
+}
+
+func (s *Shard) await(method string, request []byte) (reply []byte, err error) {
+	finished := make(chan struct{})
+	s.call(method, request, func(lent []byte, failure error) {
+		reply, err = bytes.Clone(lent), failure
+		close(finished)
+	})
+	<-finished
+	return reply, err
 }
 
 func errorOf(failure *status.Status) error {

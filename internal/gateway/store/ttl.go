@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync"
 	"time"
 )
@@ -89,6 +90,14 @@ func (t *ttlLeases) ask(seconds int64) {
 	t.asking.err = err
 	close(t.asking.done)
 	t.asking = nil
+}
+
+// learn passes on the error of a write with a lease.
+func (t *ttlLeases) learn(id int64, err error) error {
+	if errors.Is(err, errNoTTLLease) {
+		t.drop(id)
+	}
+	return err
 }
 
 // drop stops using a lease that the shard does not know.

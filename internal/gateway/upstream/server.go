@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/poll"
 )
 
 // An apiserver's health, from worst to best. The best there is gets the requests, so a probe that fails everywhere stops nothing.
@@ -30,8 +32,10 @@ const (
 type Server struct {
 	Host string
 	// General says that it is not kept for Leases alone.
-	General   bool
-	forLeases bool
+	General       bool
+	forLeases     bool
+	address, name string // to dial, and in its certificate
+	loops         loops
 
 	transports atomic.Pointer[transports]
 	health     atomic.Int32
@@ -62,11 +66,11 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	return s.transports.Load().of(r, kind, caller).RoundTrip(r)
 }
 
-func (s *Server) dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error) {
 	if last := s.failedDial.Load(); last != nil && time.Since(last.at) < dialRest {
 		return nil, last.err
 	}
-	conn, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config}).DialContext(ctx, "tcp", address)
+	conn, err := s.connect(ctx, config)
 	if err == nil {
 		return conn, nil
 	}
@@ -75,4 +79,36 @@ func (s *Server) dial(ctx context.Context, address string, config *tls.Config) (
 		s.health.Store(silent)
 	}
 	return nil, err
+}
+
+// connect leaves a socket that a loop could adopt.
+func (s *Server) connect(ctx context.Context, config *tls.Config) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", s.address)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(&poll.Socket{Conn: tcp}, config)
+	if err := conn.HandshakeContext(ctx); err != nil {
+		_ = tcp.Close() // nothing was sent
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (s *Server) dialTwo(ctx context.Context, config *tls.Config) (net.Conn, error) {
+	conn, err := s.dial(ctx, config)
+	if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
+		_ = conn.Close() // nothing was written
+		return nil, fmt.Errorf("%w: %s does not speak HTTP/2", ErrUnsent, s.address)
+	}
+	return conn, err
+}
+
+// speaking returns a configuration for dialling the apiserver.
+func (s *Server) speaking(protocol string, base *tls.Config) *tls.Config {
+	config := base.Clone()
+	config.NextProtos, config.ServerName = []string{protocol}, cmp.Or(config.ServerName, s.name)
+	return config
 }

@@ -3,7 +3,6 @@ package upstream
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 )
 
@@ -21,12 +21,14 @@ var ways = [apicall.Kinds]struct {
 	// silence is how long a connection may ignore a ping, after which its requests fail. A kubelet gives
 	// a renewal 10 s, which leaves time for a second try. Watches cost much to start again, so they get longer.
 	silence time.Duration
+	// coresPerLoop is for how many of the gateway's cores one more loop reads Relays. It is 0 for a kind that has none.
+	coresPerLoop int
 }{
-	apicall.Lease: {64 << 10, 3 * time.Second},
-	apicall.Event: {64 << 10, 3 * time.Second},
-	apicall.Watch: {64 << 10, 10 * time.Second},
-	apicall.List:  {512 << 10, 10 * time.Second},
-	apicall.Other: {256 << 10, 10 * time.Second},
+	apicall.Lease: {64 << 10, 3 * time.Second, 16},
+	apicall.Event: {64 << 10, 3 * time.Second, 8},
+	apicall.Watch: {64 << 10, 10 * time.Second, 4},
+	apicall.List:  {512 << 10, 10 * time.Second, 0},
+	apicall.Other: {256 << 10, 10 * time.Second, 0},
 }
 
 // Window returns the most bytes of an answer that the gateway holds for a caller that does not read it.
@@ -34,8 +36,9 @@ func Window(kind apicall.Kind) int { return ways[kind].window }
 
 // transports are the connections to one apiserver that were made with one reading of the credentials.
 type transports struct {
-	proxy, bare pools             // with the front proxy's certificate, and with none
-	own         http.RoundTripper // with the kubeconfig's user
+	proxy, bare pools                  // with the front proxy's certificate, and with none
+	relays      [apicall.Kinds]clients // with the front proxy's certificate
+	own         http.RoundTripper      // with the kubeconfig's user
 }
 
 type pools struct {
@@ -43,31 +46,25 @@ type pools struct {
 	single *http.Transport                // HTTP/1.1, with a connection for each request
 }
 
-type dialer func(ctx context.Context, address string, config *tls.Config) (net.Conn, error)
-
-func newTransports(credentials *identity.Credentials, dial dialer) (*transports, error) {
+func newTransports(credentials *identity.Credentials, s *Server) (*transports, error) {
 	own, err := rest.TransportFor(credentials.Own)
 	proxy := credentials.Anonymous.Clone()
 	proxy.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &credentials.Proxy, nil }
-	return &transports{proxy: newPools(proxy, dial), bare: newPools(credentials.Anonymous, dial), own: own}, err
+	t := &transports{proxy: newPools(proxy, s), bare: newPools(credentials.Anonymous, s), own: own}
+	for kind := range s.loops {
+		t.relays[kind].dial = func() (*h2.Client, error) { return s.dialClient(s.speaking("h2", proxy), kind) }
+	}
+	return t, err
 }
 
-func newPools(config *tls.Config, dial dialer) (p pools) {
-	one, two := config.Clone(), config.Clone()
-	one.NextProtos, two.NextProtos = []string{"http/1.1"}, []string{"h2"}
+func newPools(config *tls.Config, s *Server) (p pools) {
+	one, two := s.speaking("http/1.1", config), s.speaking("h2", config)
 	one.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	p.single = &http.Transport{
-		DialTLSContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address, one) },
+		DialTLSContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dial(ctx, one) },
 		DisableCompression: true, DisableKeepAlives: true,
 	}
-	dialTwo := func(ctx context.Context, _, address string) (net.Conn, error) {
-		conn, err := dial(ctx, address, two)
-		if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
-			_ = conn.Close() // nothing was written
-			return nil, fmt.Errorf("%w: %s does not speak HTTP/2", ErrUnsent, address)
-		}
-		return conn, err
-	}
+	dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dialTwo(ctx, two) }
 	for kind, way := range ways {
 		// Idle connections are left for the apiserver to close. With an IdleConnTimeout, net/http can miscount them, and would never dial again.
 		p.shared[kind] = &http.Transport{
@@ -102,6 +99,7 @@ func (t *transports) retire() {
 		return
 	}
 	for kind := range ways {
+		t.relays[kind].retire()
 		t.proxy.shared[kind].CloseIdleConnections()
 		t.bare.shared[kind].CloseIdleConnections()
 	}

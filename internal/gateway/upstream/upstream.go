@@ -1,34 +1,53 @@
 // Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
 //
 // No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
-// net/http repeats an HTTP/2 request only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
+// an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
 // on a connection that was used before, which none here is.
 package upstream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
+	"runtime"
 	"slices"
 	"sync"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/poll"
 )
 
 // ErrUnsent marks the failure of a request that no apiserver has begun.
 var ErrUnsent = errors.New("no apiserver could take the request")
 
 // A Set is the apiservers behind a gateway. It is safe for concurrent use.
-type Set struct{ servers []*Server }
+type Set struct {
+	servers []*Server
+	loops   loops
+}
 
-// New returns the apiservers at the given URLs. Those forLeases get Leases, and nothing else unless they are also general.
-func New(general, forLeases []string, credentials *identity.Credentials) (*Set, error) {
-	s := &Set{}
+// loops read the answers to Relays. Each kind has its own, so that no burst of others delays that of a Lease.
+type loops map[apicall.Kind]*poll.Loops
+
+// New returns the apiservers at the given URLs, for use until ctx ends. Those forLeases get Leases, and nothing else unless they are also general.
+func New(ctx context.Context, general, forLeases []string, credentials *identity.Credentials) (*Set, error) {
+	s := &Set{loops: loops{}}
+	for kind := range apicall.Kind(apicall.Kinds) {
+		if Relays(kind) {
+			loops, err := poll.Start(ctx, 1+runtime.GOMAXPROCS(0)/ways[kind].coresPerLoop)
+			if err != nil {
+				return nil, err
+			}
+			s.loops[kind] = loops
+		}
+	}
 	for i, address := range slices.Concat(general, forLeases) {
 		u, err := url.Parse(address)
 		if err != nil || u.Hostname() == "" || address != "https://"+u.Host && address != "https://"+u.Host+"/" {
@@ -36,7 +55,7 @@ func New(general, forLeases []string, credentials *identity.Credentials) (*Set, 
 		}
 		at := slices.IndexFunc(s.servers, func(o *Server) bool { return o.Host == u.Host })
 		if at < 0 {
-			at, s.servers = len(s.servers), append(s.servers, &Server{Host: u.Host})
+			at, s.servers = len(s.servers), append(s.servers, &Server{Host: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), "443")), name: u.Hostname(), loops: s.loops})
 		}
 		if i < len(general) {
 			s.servers[at].General = true
@@ -47,13 +66,20 @@ func New(general, forLeases []string, credentials *identity.Credentials) (*Set, 
 	return s, s.Use(credentials)
 }
 
+// AwaitRounds is poll's.
+func (s *Set) AwaitRounds() {
+	for _, loops := range s.loops {
+		loops.AwaitRounds()
+	}
+}
+
 // Servers lists the apiservers.
 func (s *Set) Servers() []*Server { return s.servers }
 
 // Use gives later requests new connections, with these credentials.
 func (s *Set) Use(credentials *identity.Credentials) error {
 	for _, server := range s.servers {
-		next, err := newTransports(credentials, server.dial)
+		next, err := newTransports(credentials, server)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,98 @@
+package direct
+
+import (
+	"errors"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/objects"
+	"example.com/keyspace.git/internal/gateway/store"
+)
+
+// An Outcome is what became of a request.
+type Outcome int
+
+// The outcomes.
+const (
+	Answered Outcome = iota
+	Declined         // nothing was applied, and an apiserver should judge it
+	Shed             // nothing was applied, since the shard is busy
+	Lost             // it may have been applied
+)
+
+// A write is a request on its way through the store.
+type write struct {
+	Request
+	table *table
+	body  []byte
+	done  func(Outcome, apicall.Answer)
+
+	key        string
+	remembered bool // it is being tried on a copy from memory
+	result     objects.Write
+}
+
+// Write serves a request that Takes has taken, and never waits. It calls done once, which must not wait either. The answer is lent, and only for Answered.
+func (d *Writer) Write(r Request, body []byte, done func(Outcome, apicall.Answer)) {
+	w := &write{Request: r, table: d.tables[r.op.Resource()], body: body, done: done}
+	var old store.Copy
+	if r.op != clearance.CreateEvent {
+		w.key = w.table.key(r.namespace, r.name)
+		if old, w.remembered = w.table.copies.take(w.key); !w.remembered {
+			w.table.shard.Peek(w.key, w.peeked)
+			return
+		}
+	}
+	w.swap(old)
+}
+
+func (w *write) peeked(found store.Copy, err error) {
+	if found.Revision == 0 { // only an apiserver's linearizable read may say that the object is missing
+		w.swapped(0, err)
+	} else {
+		w.swap(found)
+	}
+}
+
+// swap applies the request to a copy, and stores the result if the copy is still current.
+func (w *write) swap(old store.Copy) {
+	r := objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now()}
+	var ok bool
+	if w.result, ok = apply(w.op, r, old); !ok {
+		w.swapped(0, nil)
+		return
+	}
+	if w.key == "" {
+		w.key = w.table.key(w.namespace, w.result.Name)
+	}
+	w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.swapped)
+}
+
+func (w *write) swapped(revision int64, err error) {
+	switch {
+	case revision > 0:
+		w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision})
+		w.reply(revision)
+	case err == nil && w.remembered:
+		w.remembered = false
+		w.table.shard.Peek(w.key, w.peeked)
+	case errors.Is(err, store.ErrBusy) && w.op != clearance.UpdateLease:
+		w.done(Shed, apicall.Answer{})
+	case err == nil, errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrUnapplied):
+		w.done(Declined, apicall.Answer{})
+	default:
+		w.done(Lost, apicall.Answer{})
+	}
+}
+
+func apply(op clearance.Op, r objects.Request, old store.Copy) (objects.Write, bool) {
+	switch op {
+	case clearance.CreateEvent:
+		return objects.CreateEvent(r)
+	case clearance.PatchEvent:
+		return objects.PatchEvent(r, old.Value)
+	default:
+		return objects.UpdateLease(r, old.Value, old.Revision)
+	}
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http/httpguts"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/front"
+	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/upstream"
+)
+
+// framedBytes covers all that a framed request holds beside its head, its body and its answer.
+const framedBytes = 4 << 10
+
+// A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events and watches of callers with certificates,
+// which is nearly all that nodes send.
+type framed struct {
+	request
+	head    h2.Head
+	claimed room.Claim
+	stream  *h2.Stream
+	watched func() // or nil
+	left    atomic.Bool
+
+	sent   time.Time
+	status int // once the answer has begun
+	relay  atomic.Pointer[upstream.Relay]
+}
+
+// take is h2's Take. It refuses an Event that its gate has barred before the body is read.
+func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
+	path, query, _ := strings.Cut(head.URI, "?")
+	if peer.User == nil || !plain(head, path) {
+		return nil
+	}
+	f := &framed{head: head}
+	if f.sort(h, peer, head.Method, path, query, ""); f.unauthorized() || !upstream.Relays(f.Kind) {
+		return nil
+	}
+	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
+		h.metrics.count(f.Kind, shed)
+		return h2.Refusal(apicall.RetryAfter())
+	}
+	if f.claimed = f.claim(framedBytes + headBytes(head.URI, head.Fields) + 2*head.Length); !h.room.Take(f.claimed) {
+		h.metrics.count(f.Kind, noRoom)
+		return h2.Refusal(apicall.RetryAfter())
+	}
+	f.way, f.head.Fields = f, slices.Clone(head.Fields)
+	return f
+}
+
+// plain reports whether net/http and a ReverseProxy would find nothing in a head to decode, refuse, drop or join.
+func plain(head h2.Head, path string) bool {
+	for _, field := range head.Fields {
+		switch field.Name {
+		case "accept", "accept-encoding", "content-length", "content-type", "user-agent", "traceparent", "tracestate", "baggage":
+		default:
+			return false
+		}
+	}
+	return head.Authority != "" && httpguts.ValidHostHeader(head.Authority) && !strings.Contains(path, "%") &&
+		!strings.ContainsFunc(head.URI, func(c rune) bool { return c <= '#' || c > '~' })
+}
+
+func (f *framed) Arrived(stream *h2.Stream, body []byte) {
+	if f.stream, f.body = stream, body; f.Kind == apicall.Watch {
+		f.watched = f.watches.begin(f.Gone)
+	}
+	f.proceed()
+}
+
+func (f *framed) Sent(bytes int) { f.relay.Load().Widen(bytes) }
+
+func (f *framed) Gone() {
+	f.left.Store(true)
+	if relay := f.relay.Load(); relay != nil {
+		relay.Cancel()
+	}
+}
+
+func (f *framed) Released() {
+	if f.room.Give(f.claimed); f.watched != nil {
+		f.watched()
+	}
+}
+
+func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a.Body) }
+
+func (f *framed) abandoned() bool { return f.left.Load() }
+
+func (f *framed) forward() {
+	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f}
+	f.sent = time.Now()
+	if f.relay.Store(relay); f.left.Load() {
+		relay.Cancel()
+	}
+	f.apiservers.Start(relay)
+}
+
+func (f *framed) Began(status int, fields []h2.Field, last bool) {
+	f.status = status
+	f.forwarded(status, f.relay.Load().Server, f.sent)
+	f.stream.Begin(status, fields, last)
+	f.flushWatch(last)
+}
+
+func (f *framed) Received(data []byte, last bool) {
+	f.stream.Write(data, last)
+	f.flushWatch(last)
+}
+
+// flushWatch leaves other answers to go in one write, at their end.
+func (f *framed) flushWatch(last bool) {
+	if f.Kind == apicall.Watch && !last {
+		f.stream.Flush()
+	}
+}
+
+func (f *framed) Failed(err error) {
+	switch {
+	case f.status == 0:
+		f.reply(f.unanswered(err, f.method == http.MethodGet))
+	case f.endsCleanly(f.status):
+		f.stream.Write(nil, true)
+	default:
+		f.stream.Abort()
+	}
+}

@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/front"
+	"example.com/keyspace.git/internal/gateway/h2"
+)
+
+// A handled request has a goroutine and an http.Request. It is any that is not framed.
+type handled struct {
+	request
+	in      *http.Request
+	verdict chan *apicall.Answer // nil to forward it
+}
+
+func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+	r := &handled{in: in, verdict: make(chan *apicall.Answer, 1)}
+	r.sort(h, front.PeerOf(in.Context()), in.Method, in.URL.Path, in.URL.RawQuery, in.Header.Get("Authorization"))
+	r.way = r
+	fields := h2.FieldsOf(in.Header)
+	switch claim := r.fullClaim(fields); {
+	case r.unauthorized():
+		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))
+	case r.path == "/readyz" && h.failUnready(w):
+		return
+	case !h.room.Take(claim):
+		r.refuse(noRoom, apicall.Shed())
+	default:
+		defer h.room.Give(claim)
+		if r.Kind == apicall.Watch {
+			ctx, cancel := context.WithCancel(in.Context())
+			defer cancel()
+			defer h.watches.begin(cancel)()
+			r.in = in.WithContext(ctx)
+		}
+		if failure := r.holdBody(w); failure != nil {
+			r.refuse(rejected, apicall.Failure(failure))
+		} else {
+			r.consider(fields)
+			r.proceed()
+		}
+	}
+	if answer := <-r.verdict; answer != nil {
+		answer.Serve(w)
+	} else {
+		r.proxy(w)
+	}
+}
+
+func (r *handled) reply(a apicall.Answer) {
+	a.Fields, a.Body = slices.Clone(a.Fields), bytes.Clone(a.Body)
+	r.verdict <- &a
+}
+
+func (r *handled) forward() { r.verdict <- nil }
+
+func (r *handled) abandoned() bool { return r.in.Context().Err() != nil }

@@ -1,0 +1,161 @@
+// Package poll reads many sockets on few goroutines.
+//
+// A goroutine for each connection costs a wake-up and a cold stack for every request, and a stack to visit in every collection.
+// Here a loop asks the kernel which of its sockets are ready, and gives each a short turn. That is a round. Nothing that runs in a
+// turn may wait, so no request stays unread for longer than a round. journal/gateway-loops.md has what this gains.
+package poll
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// BufferBytes is the size of the buffer that an owner is lent, and about the most that it may read in a turn.
+	BufferBytes = 64 << 10
+	mostTurns   = 4096 // in a round
+	// A loop that has found several sockets ready begins its next round no sooner than this, so that they share one wake-up.
+	shortestRound = 500 * time.Microsecond
+	// longestWait is how soon a loop notices that it should end.
+	longestWait = time.Second
+)
+
+// An Owner uses a Socket. Its methods run on one loop, and must not wait.
+type Owner interface {
+	// Turn reads until ErrNoInput, and reports whether the socket should stay open. A socket also gets one when it is adopted, and when its backlog has left.
+	Turn(buffer []byte) (open bool)
+	// Closed follows the last turn.
+	Closed()
+}
+
+// Loops share out sockets. They are safe for concurrent use.
+type Loops struct {
+	all  []*loop
+	next atomic.Uint32
+}
+
+type loop struct {
+	queue   *queue
+	inRound sync.Mutex
+	lag     atomic.Int64
+
+	mu      sync.Mutex
+	sockets map[int]*Socket // by file; nil once the loop has ended
+}
+
+// Start runs so many loops. When ctx ends they close their sockets.
+func Start(ctx context.Context, count int) (*Loops, error) {
+	loops := new(Loops)
+	for range count {
+		queue, err := newQueue()
+		if err != nil {
+			return nil, fmt.Errorf("poll sockets: %w", err)
+		}
+		l := &loop{queue: queue, sockets: map[int]*Socket{}}
+		loops.all = append(loops.all, l)
+		go l.run(ctx)
+	}
+	return loops, nil
+}
+
+// Adopt takes a socket away from Go's own poller, and gives its owner turns. After an error the socket is closed, and the owner gets no call.
+func (ls *Loops) Adopt(s *Socket, owner Owner) error {
+	file, err := detach(s.Conn.(*net.TCPConn))
+	if err != nil {
+		return err
+	}
+	l := ls.all[ls.next.Add(1)%uint32(len(ls.all))]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err = net.ErrClosed; l.sockets != nil && !s.ended {
+		err = l.queue.add(file)
+	}
+	if err != nil {
+		return errors.Join(err, unix.Close(file))
+	}
+	s.queue, s.file, s.owner, s.interest, l.sockets[file] = l.queue, file, owner, interest{true, true}, s
+	return nil
+}
+
+// detach closes a connection, and returns another file for its socket.
+func detach(tcp *net.TCPConn) (file int, err error) {
+	defer tcp.Close()
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	closed := raw.Control(func(own uintptr) { file, err = unix.FcntlInt(own, unix.F_DUPFD_CLOEXEC, 0) })
+	return file, errors.Join(closed, err)
+}
+
+// Lag returns how long a socket has lately had to wait for its turn, in the mean over the loops.
+func (ls *Loops) Lag() (lag time.Duration) {
+	for _, l := range ls.all {
+		lag += time.Duration(l.lag.Load())
+	}
+	return lag / time.Duration(len(ls.all))
+}
+
+// AwaitRounds returns once the rounds under way have ended.
+func (ls *Loops) AwaitRounds() {
+	for _, l := range ls.all {
+		l.round(nil, nil)
+	}
+}
+
+func (l *loop) run(ctx context.Context) {
+	defer l.end()
+	buffer := make([]byte, BufferBytes)
+	for ctx.Err() == nil {
+		ready := l.queue.ready(0)
+		if len(ready) == 0 {
+			l.lag.Store(0)
+			ready = l.queue.ready(longestWait)
+		}
+		began := time.Now()
+		l.round(ready, buffer)
+		if rest := shortestRound - time.Since(began); rest > 0 && len(ready) > 1 {
+			time.Sleep(rest)
+		} else {
+			runtime.Gosched() // for the goroutines that the turns have woken
+		}
+		l.lag.Store(int64(time.Since(began)))
+	}
+}
+
+func (l *loop) round(ready []int, buffer []byte) {
+	l.inRound.Lock()
+	defer l.inRound.Unlock()
+	for _, file := range ready {
+		l.mu.Lock()
+		s := l.sockets[file]
+		l.mu.Unlock()
+		if s != nil && !s.turn(buffer) {
+			l.mu.Lock()
+			delete(l.sockets, file)
+			l.mu.Unlock()
+			s.release()
+		}
+	}
+}
+
+func (l *loop) end() {
+	l.mu.Lock()
+	sockets := l.sockets
+	l.sockets = nil
+	l.mu.Unlock()
+	for _, s := range sockets {
+		s.release()
+	}
+	_ = unix.Close(l.queue.file) // it holds nothing
+}

@@ -1,0 +1,40 @@
+package poll
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A queue is what it is in queue_linux.go.
+type queue struct {
+	file   int
+	events [mostTurns]unix.Kevent_t
+}
+
+func newQueue() (*queue, error) {
+	file, err := unix.Kqueue()
+	return &queue{file: file}, err
+}
+
+func (q *queue) add(file int) error { return q.change(file, interest{true, true}) }
+
+func (q *queue) change(file int, to interest) error {
+	flags := map[bool]uint16{true: unix.EV_ADD | unix.EV_ENABLE, false: unix.EV_ADD | unix.EV_DISABLE}
+	_, err := unix.Kevent(q.file, []unix.Kevent_t{
+		{Ident: uint64(file), Filter: unix.EVFILT_READ, Flags: flags[to.input]},
+		{Ident: uint64(file), Filter: unix.EVFILT_WRITE, Flags: flags[to.room]},
+	}, nil, nil)
+	return err
+}
+
+// remove is done by closing the file.
+func (q *queue) remove(int) {}
+
+func (q *queue) ready(wait time.Duration) (files []int) {
+	n, _ := unix.Kevent(q.file, nil, q.events[:], new(unix.NsecToTimespec(int64(wait)))) // only a signal makes it fail
+	for i := range n {
+		files = append(files, int(q.events[i].Ident))
+	}
+	return files
+}

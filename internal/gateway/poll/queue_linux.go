@@ -1,0 +1,48 @@
+package poll
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A queue is the kernel's list of a loop's sockets. One stays ready until its input has been read.
+type queue struct {
+	file   int
+	events [mostTurns]unix.EpollEvent
+	files  [mostTurns]int
+}
+
+func newQueue() (*queue, error) {
+	file, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return &queue{file: file}, err
+}
+
+// add begins with an interest in both input and room.
+func (q *queue) add(file int) error {
+	return unix.EpollCtl(q.file, unix.EPOLL_CTL_ADD, file, &unix.EpollEvent{Fd: int32(file), Events: unix.EPOLLIN | unix.EPOLLOUT})
+}
+
+func (q *queue) change(file int, to interest) error {
+	event := unix.EpollEvent{Fd: int32(file)}
+	if to.input {
+		event.Events |= unix.EPOLLIN
+	}
+	if to.room {
+		event.Events |= unix.EPOLLOUT
+	}
+	return unix.EpollCtl(q.file, unix.EPOLL_CTL_MOD, file, &event)
+}
+
+func (q *queue) remove(file int) {
+	_ = unix.EpollCtl(q.file, unix.EPOLL_CTL_DEL, file, nil) // it was added
+}
+
+// ready returns a list that the next call overwrites.
+func (q *queue) ready(wait time.Duration) []int {
+	n, _ := unix.EpollWait(q.file, q.events[:], int(wait.Milliseconds())) // only a signal makes it fail
+	for i := range n {
+		q.files[i] = int(q.events[i].Fd)
+	}
+	return q.files[:max(n, 0)]
+}

@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"net/url"
+	"time"
+
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/direct"
+	"example.com/keyspace.git/internal/gateway/front"
+	"example.com/keyspace.git/internal/gateway/gate"
+	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/upstream"
+)
+
+// A request is one that the gateway has sorted. Its steps never wait: each is taken by whichever goroutine ended the one before.
+type request struct {
+	*handler
+	apicall.Call
+	peer                *front.Peer
+	caller              identity.Caller
+	method, path, query string
+	began               time.Time
+
+	way      way
+	write    direct.Request
+	writable bool       // directly, as far as its head tells
+	body     []byte     // once it is held
+	turn     *gate.Turn // while it has a seat
+}
+
+// A way is how a request has come: as frames, or through net/http. The last step of a request is reply or forward.
+type way interface {
+	// reply may not keep the answer's fields or body.
+	reply(apicall.Answer)
+	forward()
+	// abandoned reports whether the caller has left.
+	abandoned() bool
+}
+
+func (r *request) sort(h *handler, peer *front.Peer, method, path, query, authorization string) {
+	r.handler, r.peer, r.method, r.path, r.query, r.began = h, peer, method, path, query, time.Now()
+	r.Call, r.caller = apicall.Of(method, path, query), h.callers.Of(peer.User, authorization)
+}
+
+func (r *request) unauthorized() bool {
+	return r.peer.Fault != nil && r.caller.ID == 0 || r.peer.User != nil && r.began.After(r.peer.User.Until)
+}
+
+// consider finds whether the request may be written directly.
+func (r *request) consider(fields []h2.Field) {
+	r.write, r.writable = r.direct.Takes(r.caller.User, r.method, r.path, r.query, fields)
+}
+
+// gate returns where the request needs a seat for its next step, or nil.
+func (r *request) gate() *gate.Gate {
+	switch user := r.peer.User; {
+	case r.Kind == apicall.Event && r.writable:
+		return r.directEvents
+	case r.Kind == apicall.Event:
+		return r.events
+	case (r.Kind == apicall.List || r.Kind == apicall.Watch) && user != nil && user.Node && time.Since(r.peer.Since) < arrivalTime:
+		return r.arrivals
+	default:
+		return nil
+	}
+}
+
+// tenant is the namespace whose turn a request takes. Strangers could make namespaces up, so they have one turn among them.
+func (r *request) tenant() string {
+	if r.caller.Known {
+		return r.Namespace
+	}
+	return ""
+}
+
+// proceed serves a request that has its room, and whose body is held.
+func (r *request) proceed() {
+	if g := r.gate(); g != nil {
+		g.Join(r.tenant(), r.caller.Account(), r.seated)
+	} else {
+		r.send()
+	}
+}
+
+func (r *request) seated(turn *gate.Turn) {
+	if r.turn = turn; turn == nil || r.way.abandoned() {
+		r.refuse(shed, apicall.Shed())
+		turn.Leave(false)
+		return
+	}
+	if r.Kind != apicall.Event {
+		time.AfterFunc(arrivalSeatTime, func() { turn.Leave(true) })
+	}
+	r.send()
+}
+
+func (r *request) send() {
+	if r.writable {
+		r.direct.Write(r.write, r.body, r.written)
+	} else {
+		r.way.forward()
+	}
+}
+
+func (r *request) written(outcome direct.Outcome, answer apicall.Answer) {
+	defer r.turn.Leave(false)
+	switch outcome {
+	case direct.Answered:
+		r.metrics.served(r.Kind, answered, time.Since(r.began))
+		r.way.reply(answer)
+	case direct.Shed:
+		r.refuse(shed, apicall.Shed())
+	case direct.Lost:
+		r.refuse(lost, apicall.Failure(apierrors.NewTimeoutError("the gateway lost the store's answer, so the request may have been applied", 0)))
+	case direct.Declined:
+		r.writable = false
+		r.proceed()
+	}
+}
+
+func (r *request) refuse(why outcome, answer apicall.Answer) {
+	r.metrics.count(r.Kind, why)
+	r.way.reply(answer)
+}
+
+// forwarded learns from the beginning of an apiserver's answer, and gives up the seat.
+func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
+	// A refusal or a dry run is quick, and says nothing of how long the work takes.
+	query, _ := url.ParseQuery(r.query) // the apiserver also skips the pairs that do not parse
+	served, took := status < 300 && !query.Has("dryRun"), time.Since(sent)
+	r.metrics.served(r.Kind, forwarded, time.Since(r.began))
+	r.callers.Answered(r.caller, status)
+	r.turn.Leave(served)
+	if r.Kind == apicall.Lease && r.method != http.MethodGet && served && from.General {
+		r.events.LeaseTook(took)
+		r.arrivals.LeaseTook(took)
+	}
+}
+
+// unanswered gives up the seat, and words the failure. That has Retry-After, at which client-go repeats even a write, only if the request
+// was not sent, or only reads: client-go also repeats a read when it loses its own connection.
+func (r *request) unanswered(err error, reads bool) apicall.Answer {
+	r.turn.Leave(false)
+	if errors.Is(err, upstream.ErrUnsent) {
+		r.metrics.count(r.Kind, unsent)
+		return apicall.Failure(apierrors.NewServiceUnavailable("the gateway has no apiserver for the request, and its log says why")).WithRetryAfter()
+	}
+	if !r.way.abandoned() {
+		r.metrics.count(r.Kind, lost)
+	}
+	answer := apicall.Failure(apierrors.NewTimeoutError("the gateway lost the apiserver's answer, so the request may have been applied", 0))
+	if reads {
+		return answer.WithRetryAfter()
+	}
+	return answer
+}
+
+// claim returns the room that a request needs, given what it holds beside its answer.
+func (r *request) claim(bytes int64) room.Claim {
+	return room.Claim{Account: r.caller.Account(), Urgent: r.Kind == apicall.Lease && r.caller.Known, Bytes: bytes + int64(upstream.Window(r.Kind))}
+}
+
+// headBytes allows for headers being copied on the way.
+func headBytes(uri string, fields []h2.Field) int64 {
+	const fieldBytes = 64 // beside its text
+	bytes := len(uri)
+	for _, field := range fields {
+		bytes += len(field.Name) + len(field.Value) + fieldBytes
+	}
+	return 2 * int64(bytes)
+}
