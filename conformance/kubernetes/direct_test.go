@@ -3,10 +3,12 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +20,7 @@ import (
 	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/gateway/gate"
 )
 
 // TestDirect compares a gateway that writes directly with the apiservers behind it. A release of Kubernetes
@@ -27,6 +30,7 @@ func TestDirect(t *testing.T) {
 	t.Run("SameAsAnAPIServer", d.sameAsAnAPIServer)
 	t.Run("AdmissionDuringAFlood", d.admissionDuringAFlood)
 	t.Run("AuditAndEncryptionFiles", d.auditAndEncryptionFiles)
+	t.Run("CallersThatDoNotRead", d.callersThatDoNotRead)
 	t.Run("Alerts", d.alerts)
 	t.Run("Faults", d.faults)
 }
@@ -157,5 +161,36 @@ func (d *directTest) auditAndEncryptionFiles(t *testing.T) {
 		d.file("audit.yaml", c.audit)
 		d.file("encryption.yaml", c.encryption)
 		d.awaitWays(t, c.event, c.lease)
+	}
+}
+
+// callersThatDoNotRead leaves more answers unread than there are seats.
+func (d *directTest) callersThatDoNotRead(t *testing.T) {
+	const callers = 16
+	createNamespace(t, d.plane.client(0, adminToken), "unread")
+	eventually(t, patience, "direct writes", func() bool {
+		return d.way(t, "event", func() error { return d.createEvent(t.Context(), "unread") }) == "direct"
+	})
+	before := d.gateway.answered(t, "event")
+	var all sync.WaitGroup
+	for i := range callers {
+		config, err := rest.TLSConfigFor(&rest.Config{TLSClientConfig: d.plane.issue(fmt.Sprint("system:node:deaf-", i), "system:nodes")})
+		must(t, err)
+		deaf := &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1}}
+		all.Go(func() {
+			for j := range gate.MostSeats/callers + 1 {
+				body := fmt.Sprintf(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e-%d-%d"},"involvedObject":{"namespace":"unread","name":"web"}}`, i, j)
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, d.gateway.url+"/api/v1/namespaces/unread/events", strings.NewReader(body))
+				request.Header.Set("Content-Type", "application/json")
+				if response, err := deaf.RoundTrip(request); err != nil || response.StatusCode != http.StatusCreated { //nolint:bodyclose // until the test ends
+					t.Errorf("Event %d got %v, %v", j, response, err)
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
+	if n := d.gateway.answered(t, "event") - before; n <= gate.MostSeats {
+		t.Errorf("only %d were written directly", n)
 	}
 }

@@ -107,6 +107,8 @@ type end interface {
 // frameLocked deals with the frames that mean the same at both ends.
 func (t *transport) frameLocked(e end, frame http2.Frame) error {
 	switch f := frame.(type) {
+	case *http2.PushPromiseFrame:
+		return errProtocol
 	case headerFrame:
 		block, err := t.headers.read(f)
 		if block == nil {
@@ -134,8 +136,6 @@ func (t *transport) frameLocked(e end, frame http2.Frame) error {
 		if !f.IsAck() {
 			queued(t.framer.WritePing(true, f.Data))
 		}
-	case *http2.PushPromiseFrame:
-		return errProtocol
 	}
 	return nil
 }
