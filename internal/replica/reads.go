@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
@@ -29,7 +29,7 @@ const bulkTurn = 10 * time.Millisecond
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // bulkReaders returns how many large reads run at once. The other cores are left to writes.
-func bulkReaders() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+func bulkReaders() int { return max(1, threads.Most()/2) }
 
 // A reader serves the reads of one connection.
 type reader struct {
@@ -210,6 +210,7 @@ func (r *reader) read(q question, asker state.Asker, use func(shardapi.Reply)) (
 // build does no more work once the router has called the read off.
 func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply {
 	if r.bulk {
+		threads.Widen()
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}

@@ -63,8 +63,12 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
 func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
+	swaps := request.Swaps()
+	if swaps {
+		c.ticket.Step = admission.Swap
+	}
 	var interval time.Duration
-	if c.ticket.Level == admission.Critical && size < shardapi.CostlyWork && request.Swaps() {
+	if c.ticket.Level == admission.Critical && size < shardapi.CostlyWork && swaps {
 		c.renews, interval = c.shard.renewals.Ask(c.start, c.key)
 		c.keepsAlive = interval > 0 || c.renews && c.shard.renewals.Learning(c.start)
 	}

@@ -4,12 +4,14 @@ import (
 	"sync"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/gets"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A get is a client's linearizable read of one key, on its way in a batch. Like a write, it has no goroutine and is recycled.
@@ -22,25 +24,42 @@ type get struct {
 
 var getPool = sync.Pool{New: func() any { return new(get) }}
 
-// newBatchers returns one for each stripe of a shard, or one for a shard that has none.
-func newBatchers(source gets.Source, of *topology.Shard) []*gets.Batcher {
-	batchers, turns := make([]*gets.Batcher, max(len(of.Stripes), 1)), maxBatchedGets
-	if of.Class.Policy().RationsWork {
-		turns = rationedGets
-	}
-	for i := range batchers {
-		batchers[i] = gets.NewBatcher(source, turns/min(len(batchers), mostTurnShares))
-	}
-	return batchers
+// A getWay is how gets reach one Raft group.
+type getWay struct {
+	*gets.Batcher
+	group *shardclient.Client
 }
 
-func startGet(call *rpc.Call, c claim) {
-	g, stripe := getPool.Get().(*get), 0
-	g.claim, g.call = c, call
-	if stripes := len(c.shard.batchers); stripes > 1 {
-		stripe = topology.StripeOf(c.key, stripes)
+// newGetWays returns one for each stripe of a shard, or one for a shard that has none.
+func (s *shard) newGetWays(source gets.Source) (ways []getWay) {
+	groups, turns := s.Stripes, maxBatchedGets
+	if len(groups) == 0 {
+		groups = []*topology.Shard{s.Shard}
 	}
-	c.shard.batchers[stripe].Submit(c.ticket, g)
+	if s.Class.Policy().RationsWork {
+		turns = rationedGets
+	}
+	for _, group := range groups {
+		ways = append(ways, getWay{gets.NewBatcher(source, turns/min(len(groups), mostTurnShares)), s.groups[group.Name]})
+	}
+	return ways
+}
+
+// startGet refuses a get whose swap would be refused.
+func startGet(call *rpc.Call, c claim) {
+	way := c.shard.getWays[0]
+	if stripes := len(c.shard.getWays); stripes > 1 {
+		way = c.shard.getWays[topology.StripeOf(c.key, stripes)]
+	}
+	beforeSwap := c.ticket
+	beforeSwap.Step = admission.Get
+	if retryAfter, barred := way.group.Bars(beforeSwap); barred {
+		c.fail(call, outcome{shardapi.Refused, retryAfter})
+		return
+	}
+	g := getPool.Get().(*get)
+	g.claim, g.call = c, call
+	way.Submit(c.ticket, g)
 }
 
 // Key is the one that is read.

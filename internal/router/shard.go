@@ -13,7 +13,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/fanout"
-	"example.com/keyspace.git/internal/router/gets"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/router/traffic"
@@ -68,7 +67,7 @@ type shard struct {
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
-	batchers  []*gets.Batcher
+	getWays   []getWay
 	gets      getTurns
 	txnReads  getTurns      // apart, so that no write is refused for the gets that wait
 	ration    *quota.Ration // nil unless the shard rations work
@@ -107,7 +106,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		})
 		return s.groups[group.Name]
 	})
-	s.batchers = newBatchers(s.client, of)
+	s.getWays = s.newGetWays(s.client)
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, MovedOut: s.hasMovedOut, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,

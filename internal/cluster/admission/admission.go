@@ -61,9 +61,19 @@ type Ticket struct {
 	Level Level
 	// Regular marks the renewal of a key that renews as a node does.
 	Regular bool
+	Step    Step
 	Flow    Flow
 	Cost    int
 }
+
+// A Step is a request's place in the update of a key. The zero Step is that of a request which stands alone.
+type Step uint8
+
+// The steps.
+const (
+	Get  Step = iota + 1 // may be followed by a swap
+	Swap                 // may follow a get
+)
 
 // WorkCost is the fixed work of handling a request, expressed in bytes.
 const WorkCost = 256

@@ -16,6 +16,7 @@ type bar struct {
 	flow  Flow
 	until atomic.Int64 // a time.Duration
 	asked atomic.Int64 // the cost that it has refused since the level last looked
+	pace  pace
 }
 
 // bars finds the bar of a flow that was lately refused. Of two that share a slot, it finds the later.
@@ -34,16 +35,22 @@ func (s *bars) set(b *bar, until time.Duration) {
 // lift ends all bars, and lets go of their flows.
 func (s *bars) lift() { s.slots.Store(nil) }
 
-// refuse reports whether a request's flow is barred, and counts the request if so.
-func (s *bars) refuse(now time.Duration, t Ticket) bool {
-	slots := s.slots.Load()
-	if slots == nil {
-		return false
+// of returns a flow's bar, or nil.
+func (s *bars) of(flow Flow) *bar {
+	if slots := s.slots.Load(); slots != nil {
+		if b := slots[flow%barSlots].Load(); b != nil && b.flow == flow {
+			return b
+		}
 	}
-	b := slots[t.Flow%barSlots].Load()
-	if b == nil || b.flow != t.Flow || int64(now) >= b.until.Load() {
-		return false
+	return nil
+}
+
+// refuse reports whether a request's flow is barred, or past its pace if that is to count. If so, it counts the request.
+func (s *bars) refuse(now time.Duration, t Ticket, paced bool) bool {
+	b := s.of(t.Flow)
+	refused := b != nil && (paced && b.pace.refuses(now, t.Step) || int64(now) < b.until.Load())
+	if refused {
+		b.asked.Add(int64(t.Cost))
 	}
-	b.asked.Add(int64(t.Cost))
-	return true
+	return refused
 }

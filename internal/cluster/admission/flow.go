@@ -22,7 +22,9 @@ type flow[T any] struct {
 	// Decaying sums, last brought up to date at period: the cost that the flow has offered, the cost that
 	// it has been served, and a weight that each request resets to 1. The sum of weights counts the active flows.
 	asked, served, weight float64
-	period                time.Duration
+	// Likewise, while it is paced: the gets and creates that passed, and the cost that came of them.
+	begun, offered float64
+	period         time.Duration
 }
 
 func (f *flow[T]) len() int          { return len(f.waiters) - f.head }

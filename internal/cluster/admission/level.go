@@ -61,11 +61,13 @@ type level[T any] struct {
 	turn    int64 // the level's own start time among the levels
 
 	overloadedUntil time.Duration
+	heldAt          time.Duration // when an item that had waited for heldWait was last served
 	bars            bars
 	spread          hints // of the bars' ends
 
 	period         time.Duration // when the current one began
 	served, weight float64       // the sums of the flows'
+	advanced       float64       // the clock's advance, which fades as those do
 	costBefore     int64         // at the start of the period
 	grownFor       int           // periods
 
@@ -97,8 +99,13 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		l.overload(now)
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
+	part := float64(floodQueue) / float64(l.memory(now))
+	paced := excess > 1 && l.pace(now, f, cost, part)
+	if paced {
+		part *= pacedQueues
+	}
 	switch {
-	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
+	case flooding && (full || l.wouldWait(f, part)),
 		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
 		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
 		if l.overload(now); greedy {
@@ -106,7 +113,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		}
 		return false
 	}
-	if f.push(waiter[T]{item: item, cost: cost, since: now, flooded: flooding}); f.len() == 1 {
+	if f.push(waiter[T]{item: item, cost: cost, since: now, flooded: flooding && !paced}); f.len() == 1 {
 		heap.Push(&l.waiting, f)
 	}
 	l.items++
@@ -149,10 +156,14 @@ func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overl
 func (l *level[T]) pop(now time.Duration) waiter[T] {
 	l.age(now)
 	f := l.waiting[0]
+	l.advanced += float64(max(f.start, l.clock) - l.clock)
 	l.clock = max(l.clock, f.start)
 	f.start += f.front().cost
 	w := l.remove(f)
 	l.serve(f, w.cost)
+	if now-w.since >= heldWait {
+		l.heldAt = now
+	}
 	l.stats.Served++
 	l.stats.Waited += now - w.since
 	return w
@@ -221,7 +232,7 @@ func (l *level[T]) age(now time.Duration) {
 	before := l.period
 	l.period = now.Truncate(period)
 	kept := keptAfter(l.period - before)
-	l.served, l.weight = kept*l.served, kept*l.weight
+	l.served, l.weight, l.advanced = kept*l.served, kept*l.weight, kept*l.advanced
 
 	if l.grownFor++; l.cost <= l.costBefore+l.costBefore/20 || float64(l.cost) < l.served/10 {
 		l.grownFor = 0
@@ -253,6 +264,7 @@ func (l *level[T]) fade(f *flow[T]) {
 	if f.period != l.period {
 		kept := keptAfter(l.period - f.period)
 		f.asked, f.served, f.weight, f.period = kept*f.asked, kept*f.served, kept*f.weight, l.period
+		f.begun, f.offered = kept*f.begun, kept*f.offered
 	}
 }
 

@@ -41,10 +41,10 @@ func NewQueue[T any]() *Queue[T] {
 
 // Push adds an item, or refuses it in constant time and says when to try again.
 func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Duration, ok bool) {
-	if retryAfter, barred := q.Bars(now, t); barred {
-		return retryAfter, false
-	}
 	l := &q.levels[t.Level]
+	if l.bars.refuse(now, t, false) {
+		return q.RetryHint(), false
+	}
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
 	}
@@ -54,9 +54,10 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	return 0, true
 }
 
-// Bars refuses a request if Push has just refused its flow for asking too much. It alone needs no lock.
+// Bars refuses a request if Push has just refused its flow for asking too much, or if the flow is past its pace.
+// Ask it once for each write before Push, and for each get, which is never pushed. It alone needs no lock.
 func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, barred bool) {
-	if !q.levels[t.Level].bars.refuse(now, t) {
+	if l := &q.levels[t.Level]; t.Step == Get && !l.impatient || !l.bars.refuse(now, t, true) {
 		return 0, false
 	}
 	return q.RetryHint(), true

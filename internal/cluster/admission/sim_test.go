@@ -18,13 +18,18 @@ type source struct {
 	cost    int
 	rate    float64 // Poisson arrivals a second over all its flows, or
 	clients int     // closed-loop clients, which send again as soon as they are answered
+	// Unless getTakes is 0, nine requests in ten are gets. One of those in getsPerSwap is followed, that much later, by a swap.
+	getTakes    time.Duration
+	getsPerSwap int
 
-	next       float64 // seconds
-	refused    int
-	barred     int // of those
-	servedCost map[Flow]int
-	waits      []time.Duration // of those served
-	refusals   []time.Duration // waits of those refused
+	swaps       []request // to be sent at their since
+	got, wasted int       // requests whose gets passed, and those of them that were then refused at once
+	next        float64   // seconds
+	refused     int
+	barred      int // of those
+	servedCost  map[Flow]int
+	waits       []time.Duration // of those served
+	refusals    []time.Duration // waits of those refused
 }
 
 type request struct {
@@ -65,6 +70,11 @@ func (s *simulation) advance(d time.Duration, stalled bool) {
 			for ; from.rate > 0 && from.next <= s.now.Seconds(); from.next += s.random.ExpFloat64() / from.rate {
 				s.send(i, from)
 			}
+			for ; len(from.swaps) > 0 && from.swaps[0].since <= s.now; from.swaps = from.swaps[1:] {
+				if !s.push(from, from.swaps[0].flow, Swap) {
+					from.wasted++
+				}
+			}
 			for n := from.clients; n > 0; n-- {
 				from.clients--
 				s.send(i, from)
@@ -82,13 +92,26 @@ func (s *simulation) advance(d time.Duration, stalled bool) {
 
 func (s *simulation) send(index int, from *source) {
 	flow := Flow(index+1)<<32 | Flow(s.random.IntN(from.flows))
-	ticket := Ticket{Level: from.level, Flow: flow, Cost: from.cost}
+	if from.getTakes == 0 || s.random.IntN(10) == 0 {
+		s.push(from, flow, 0)
+	} else if _, barred := s.queue.Bars(s.now, Ticket{Level: from.level, Step: Get, Flow: flow, Cost: Cost(80)}); barred {
+		from.answer(false)
+	} else if s.random.IntN(from.getsPerSwap) == 0 {
+		from.got, from.swaps = from.got+1, append(from.swaps, request{from, flow, (s.now + from.getTakes).Truncate(s.batchEvery)})
+	}
+}
+
+func (s *simulation) push(from *source, flow Flow, step Step) (ok bool) {
+	ticket := Ticket{Level: from.level, Step: step, Flow: flow, Cost: from.cost}
 	if _, barred := s.queue.Bars(s.now, ticket); barred {
 		from.barred++
-		from.answer(false)
-	} else if _, ok := s.queue.Push(s.now, ticket, request{from, flow, s.now}); !ok {
+	} else {
+		_, ok = s.queue.Push(s.now, ticket, request{from, flow, s.now})
+	}
+	if !ok {
 		from.answer(false)
 	}
+	return ok
 }
 
 func (s *simulation) serve() {

@@ -13,11 +13,16 @@ import (
 
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *session.Write) {
-	if retryAfter, barred := c.writer.Bars(w.Ticket, c.now()); barred {
+	if retryAfter, barred := c.Bars(w.Ticket); barred {
 		w.Caller.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 	} else {
 		c.post(session.Submission{Write: w, Packed: c.pack(w)})
 	}
+}
+
+// Bars refuses the excess of a flood. Submit asks it for each write, and a router for each get.
+func (c *Client) Bars(t admission.Ticket) (retryAfter time.Duration, barred bool) {
+	return c.writer.Bars(t, c.now())
 }
 
 func (c *Client) heard(line presence.Line, open bool) {
