@@ -129,6 +129,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [one-live-copier](one-live-copier.md): Split, import and export share one copier.
 - [what-import-did-not-check](what-import-did-not-check.md): An import must distrust a lagging member.
 - [continuous-backup](continuous-backup.md): An archive has full copies and each second's changes, in a chain that its names spell out.
+- [who-is-slow](who-is-slow.md): A router logs the slowest request of each second and one of a random tenant, and only the ten heaviest tenants have metrics.
 - [alerts-seen-to-fire](alerts-seen-to-fire.md): The alerts were evaluated by a real Prometheus.
 
 ## Checks and reviews
