@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -20,7 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
 )
 
 const (
@@ -184,8 +187,10 @@ func TestAnArchiveTellsOfAGapAndLeavesOutEventsAndNodeLeases(t *testing.T) {
 	}
 	_, err := c.Client("default").Compact(patient(t), missed)
 	check(t, err)
+	admin, err := host.OpenDir(c.Dir)
+	check(t, err)
 	c.WaitFor("the history to go", func(s adminapi.Status) bool {
-		return historyIsGone(t, harness.Shard(s, "default").Replicas[0].ProcessStatus, missed-2)
+		return historyIsGone(t, admin.Cluster.ID, harness.Shard(s, "default").Replicas[0].ProcessStatus, missed-2)
 	})
 	c.Follow(archive)
 	if c.AwaitArchived(archive); c.Printed(gapWarning) != 1 {
@@ -207,6 +212,25 @@ func TestAnArchiveTellsOfAGapAndLeavesOutEventsAndNodeLeases(t *testing.T) {
 	expect(t, client, "missed", "value")
 	awaitCount(t, client, "/registry/leases/", 1)
 	awaitCount(t, client, "/registry/events/", 0)
+}
+
+func TestAnArchiveTakesNothingFromAnotherClusterOnTheSamePorts(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: loneDefault})
+	archive := t.TempDir()
+	follower := c.Follow(archive)
+	put(t, c.Client(""), "key", "value")
+	c.AwaitArchived(archive)
+	followed, _ := liveKeys(t, c.Client(""), "key")
+	follower.Signal(syscall.SIGSTOP) // so that it asks the other's replicas before it looks at its ID
+	c.Stop()
+	check(t, os.RemoveAll(c.Dir))
+	c.Up()
+	follower.Signal(syscall.SIGCONT)
+	if err := follower.Wait(); c.Printed("another ID") != 1 || c.Printed(gapWarning) != 0 {
+		t.Error("the backup went on with the other cluster:", err)
+	}
+	sameKeys(t, "the latest moment", archivedKeys(t, c, archive, "key"), followed)
 }
 
 func TestVerifyNamesAnArchivesDamageAndWhatIsLeft(t *testing.T) {
@@ -288,10 +312,12 @@ func checkRetention(t *testing.T, c *harness.Cluster, archive string, meanwhile 
 	sameKeys(t, "within the retention", archivedKeys(t, c, archive, "key", "--time", "1s ago"), latest)
 }
 
-func historyIsGone(t *testing.T, replica adminapi.ProcessStatus, revision int64) bool {
-	request := fmt.Sprintf(`{"replica": %q, "even_from_leader": true, "from": %d, "through": %[2]d}`, replica.ID, revision)
-	response, err := http.Post("http://"+replica.Admin+"/history", "application/json", strings.NewReader(request))
+func historyIsGone(t *testing.T, cluster string, of adminapi.ProcessStatus, revision int64) bool {
+	request := fmt.Sprintf(`{"cluster": %q, "replica": %q, "even_from_leader": true, "from": %d, "through": %[3]d}`, cluster, of.ID, revision)
+	response, err := http.Post("http://"+of.Admin+"/history", "application/json", strings.NewReader(request))
 	check(t, err)
 	defer response.Body.Close()
-	return response.StatusCode != http.StatusOK
+	said, err := io.ReadAll(response.Body)
+	check(t, err)
+	return strings.Contains(string(said), replica.HistoryGone)
 }

@@ -15,6 +15,7 @@ func TestAPeerPassesOnlyForItsOwnMachine(t *testing.T) {
 	g := planWithTLS(t)
 	g.foundWithSpare()
 	g.apply()
+	run(t, g.Cluster, "check", "--dir", filepath.Join(g.Dir, "a")) // for which replicas call each other as routers do
 	cluster := g.file()
 	to, from, router := cluster.Default().Replicas[0], cluster.Default().Replicas[1], cluster.Routers[0]
 	spare := credentials(t, g.certs, "peer-d")

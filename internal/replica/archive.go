@@ -19,9 +19,15 @@ import (
 // archiveWithin bounds the wait of a replica that is behind, so that another is asked in time.
 const archiveWithin = time.Second
 
+// An Addressee is the replica that a request is meant for. Another may have taken its address, after a move or a restore.
+type Addressee struct {
+	Cluster string `json:"cluster"`
+	Replica string `json:"replica"`
+}
+
 // A MomentRequest is the body of POST /moment. The answer is a state.Moment at or after the Mark.
 type MomentRequest struct {
-	Replica string `json:"replica"` // that is meant
+	Addressee
 	Mark
 	Archived int64 `json:"archived"` // for the metric: the latest time to which the shard can be restored, in Unix milliseconds, or 0
 }
@@ -29,7 +35,7 @@ type MomentRequest struct {
 // A HistoryRequest is the body of POST /history. The answer is in chunks: the answer to OpDictionaries,
 // then the events of the ranges from one revision through another or somewhat past it, and then an empty one.
 type HistoryRequest struct {
-	Replica        string              `json:"replica"` // that is meant
+	Addressee
 	EvenFromLeader bool                `json:"even_from_leader"`
 	From           int64               `json:"from"`
 	Through        int64               `json:"through"`
@@ -50,7 +56,7 @@ func (c *core) serveMoment(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
 		return err
 	}
-	if request.Replica != c.ID {
+	if request.Addressee != (Addressee{c.Cluster.ID, c.ID}) {
 		return errOtherReplica
 	}
 	if request.Archived != 0 {
@@ -72,7 +78,7 @@ func (c *core) serveHistory(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
 		return err
 	}
-	if request.Replica != c.ID {
+	if request.Addressee != (Addressee{c.Cluster.ID, c.ID}) {
 		return errOtherReplica
 	}
 	if !request.EvenFromLeader && c.status().Role == RoleLeader {

@@ -21,6 +21,8 @@ import (
 
 const settingEvery, noteEvery = 3 * time.Second, time.Minute
 
+var errOtherCluster = errors.New("a cluster with another ID has taken the place of the one that was followed: name a new place for its archive")
+
 // Options say what Follow does.
 type Options struct {
 	Storage    Storage
@@ -45,7 +47,7 @@ type view struct {
 	since stamp
 }
 
-// Follow adds a cluster's changes to an archive until ctx ends. Once it has begun, it logs any failure and tries again.
+// Follow adds a cluster's changes to an archive until ctx ends. Once it has begun, it logs any failure that may pass, and tries again.
 func Follow(ctx context.Context, o Options) error {
 	claim, err := o.Storage.Claim()
 	if err != nil {
@@ -86,7 +88,11 @@ func Follow(ctx context.Context, o Options) error {
 		if _, err := readLabel(ctx, o.Storage); errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("the archive has been deleted or unmounted: %w", err)
 		}
-		trouble.note(ctx, f.updateView(ctx))
+		err := f.updateView(ctx)
+		if errors.Is(err, errOtherCluster) {
+			return err
+		}
+		trouble.note(ctx, err)
 	}
 }
 
@@ -135,7 +141,7 @@ func (f *follower) updateView(ctx context.Context) error {
 	old, v := f.view.Load(), view{client: client.AsRunning(ctx).AfterMoves(ctx)}
 	cluster := v.client.Cluster
 	if old != nil && old.client.Cluster.ID != cluster.ID {
-		return errors.New("another cluster has taken its place")
+		return errOtherCluster
 	}
 	if slices.ContainsFunc(cluster.Shards, func(s *topology.Shard) bool { return s.Split == topology.Copying }) {
 		return errors.New("a shard is being split off")

@@ -73,7 +73,7 @@ func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *top
 		return m, 0, fmt.Errorf("no leader answers: %w", err)
 	}
 	err = s.try(shard, false, func(r *topology.Replica) error {
-		request.Replica = r.ID
+		request.Cluster, request.Replica = client.Cluster.ID, r.ID
 		answer, err := post(ctx, client, r, "/moment", request)
 		if err != nil {
 			return err
@@ -91,7 +91,7 @@ func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *top
 // history lends use the answer to a request. Once that has begun, no other replica is asked.
 func (s *source) history(ctx context.Context, client *adminapi.Client, group *topology.Shard, request replica.HistoryRequest, use func(io.Reader) error) (used error) {
 	err := s.try(group, false, func(r *topology.Replica) error {
-		request.Replica, request.EvenFromLeader = r.ID, r.ID == s.leader
+		request.Cluster, request.Replica, request.EvenFromLeader = client.Cluster.ID, r.ID, r.ID == s.leader
 		answer, err := post(ctx, client, r, "/history", request)
 		if err != nil {
 			if strings.Contains(err.Error(), replica.Leads) {
