@@ -24,7 +24,7 @@ import (
 
 func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 	created, _ := objects.CreateEvent(objects.Request{Namespace: "shop", ContentType: "application/json", UserAgent: "kubelet", Now: time.Now(),
-		Body: []byte(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e"},"involvedObject":{"namespace":"shop","name":"web"}}`)})
+		Body: []byte(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e"},"count":1,"involvedObject":{"namespace":"shop","name":"web"}}`)})
 	header := etcdwire.AppendHeader(nil, 1, 1, 9, 1)
 	fail := func(err error) func(*rpc.Call) { return func(c *rpc.Call) { c.Fail(status.Convert(err), 0) } }
 	for name, c := range map[string]struct {

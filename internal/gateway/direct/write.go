@@ -59,7 +59,12 @@ func (w *write) peeked(found store.Copy, err error) {
 func (w *write) swap(old store.Copy) {
 	r := objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now()}
 	var ok bool
-	if w.result, ok = apply(w.op, r, old); !ok {
+	if w.op == clearance.PatchEvent && w.remembered {
+		w.result, ok = objects.PatchOwnEvent(r, old.Value)
+	} else {
+		w.result, ok = apply(w.op, r, old)
+	}
+	if !ok {
 		w.swapped(0, nil)
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
-	"sync"
 
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -15,7 +14,8 @@ import (
 // magic begins Kubernetes' protobuf encoding. An envelope follows, with the object's kind and its bytes.
 var magic = []byte("k8s\x00")
 
-var scratches = sync.Pool{New: func() any { return new([]byte) }}
+// envelopeBytes is more than an envelope adds.
+const envelopeBytes = 64
 
 // decode reads a body of the given kind, if the apiserver would read the same with no warning.
 func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
@@ -30,15 +30,15 @@ func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
 
 // decodeProtobuf takes only what it would encode again byte for byte, so it drops no field that a later Kubernetes knows.
 func decodeProtobuf(b []byte, kind schema.GroupVersionKind, into object) bool {
-	scratch := scratches.Get().(*[]byte)
-	defer scratches.Put(scratch)
-	envelope := runtime.Unknown{Raw: (*scratch)[:0]}
+	w := workbenches.Get().(*workbench)
+	defer w.clear()
+	envelope := runtime.Unknown{Raw: w.bytes}
 	rest, ok := bytes.CutPrefix(b, magic)
 	if !ok || len(b) > MaxBytes || envelope.Unmarshal(rest) != nil || into.Unmarshal(envelope.Raw) != nil { // which copies what it keeps
 		return false
 	}
-	*scratch = appendProtobuf((*scratch)[:0], kind, into)
-	return bytes.Equal(b, *scratch)
+	w.bytes = appendProtobuf(w.bytes, kind, into)
+	return bytes.Equal(b, w.bytes)
 }
 
 func decodeJSON(b []byte, into any) bool {
@@ -50,7 +50,6 @@ func decodeJSON(b []byte, into any) bool {
 }
 
 func appendProtobuf(b []byte, kind schema.GroupVersionKind, o object) []byte {
-	const envelopeBytes = 64
 	var envelope runtime.Unknown
 	envelope.APIVersion, envelope.Kind = kind.ToAPIVersionAndKind()
 	size := o.Size()

@@ -1,15 +1,16 @@
 package objects
 
 import (
-	"encoding/json"
+	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	corev1 "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/api/validate/content"
+	"k8s.io/apimachinery/pkg/api/validation"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/uuid"
 )
 
@@ -20,34 +21,12 @@ func CreateEvent(r Request) (Write, bool) {
 		return Write{}, false
 	}
 	event.Namespace = r.Namespace
-	bare := metav1.ObjectMeta{Name: event.Name, Namespace: event.Namespace}
+	bare := metav1.ObjectMeta{Name: event.Name, Namespace: event.Namespace, Annotations: event.Annotations}
 	if !reflect.DeepEqual(&event.ObjectMeta, &bare) || len(content.IsDNS1123Subdomain(event.Name)) > 0 || len(content.IsDNS1123Label(event.Namespace)) > 0 || !plain(event) {
 		return Write{}, false
 	}
 	event.UID, event.CreationTimestamp, event.ManagedFields = uuid.NewUUID(), wholeSeconds(r.Now), r.entries(eventKind, fieldsOf(event))
-	return newWrite(eventKind, event)
-}
-
-// PatchEvent takes the patch by which client-go repeats an Event: a new count, time and message.
-func PatchEvent(r Request, stored []byte) (Write, bool) {
-	var patch struct {
-		Count         json.RawMessage `json:"count"`
-		LastTimestamp json.RawMessage `json:"lastTimestamp"`
-		Message       json.RawMessage `json:"message"`
-	}
-	event := new(corev1.Event)
-	if kind := types.PatchType(r.ContentType); kind != types.StrategicMergePatchType && kind != types.MergePatchType ||
-		!decodeJSON(r.Body, &patch) || !decodeProtobuf(stored, eventKind, event) ||
-		!r.names(&event.ObjectMeta) || !plain(event) || r.soleFields(eventKind, event.ManagedFields) != fieldsOf(event) {
-		return Write{}, false
-	}
-	count, last, message := event.Count, event.LastTimestamp, event.Message
-	if !set(&event.Count, patch.Count) || !set(&event.LastTimestamp, patch.LastTimestamp) || !set(&event.Message, patch.Message) || !plain(event) ||
-		event.Count == count && event.LastTimestamp.Equal(&last) && event.Message == message {
-		return Write{}, false
-	}
-	event.ManagedFields = r.entries(eventKind, fieldsOf(event))
-	return newWrite(eventKind, event)
+	return newWrite(&eventKind, event)
 }
 
 // names reports whether the request is for a stored object that is not being deleted.
@@ -55,28 +34,25 @@ func (r Request) names(stored *metav1.ObjectMeta) bool {
 	return stored.Name == r.Name && stored.Namespace == r.Namespace && stored.DeletionTimestamp == nil && ordinary(stored.CreationTimestamp.Time)
 }
 
-// set gives a field its value from a patch, if that has one. It declines a value that would clear the field.
-func set[T comparable](field *T, patched json.RawMessage) bool {
-	var zero T
-	if patched == nil {
-		return true
-	}
-	*field = zero
-	return json.Unmarshal(patched, field) == nil && *field != zero
-}
-
 // plain reports whether an Event is a valid one of the kind that has no eventTime. Of those the apiserver
 // asks only that they be in their object's namespace, or in the default one if the object has none.
 func plain(e *corev1.Event) bool {
 	about := &e.InvolvedObject
-	odd := func(t metav1.Time) bool { return !t.IsZero() && (!ordinary(t.Time) || t.Nanosecond() != 0) }
+	for _, text := range e.Annotations {
+		if !utf8.ValidString(text) {
+			return false
+		}
+	}
 	return e.EventTime.IsZero() && e.Series == nil && e.Related == nil && !odd(e.FirstTimestamp) && !odd(e.LastTimestamp) && about.Name != "" &&
+		len(validation.ValidateAnnotations(e.Annotations, nil)) == 0 && e.Annotations[corev1.LastAppliedConfigAnnotation] == "" &&
 		(about.Namespace == e.Namespace || about.Namespace == "" && e.Namespace == metav1.NamespaceDefault) &&
 		!slices.ContainsFunc([]string{
 			e.Action, e.Message, e.Reason, e.ReportingController, e.ReportingInstance, e.Source.Component, e.Source.Host, e.Type,
 			about.APIVersion, about.FieldPath, about.Kind, about.Name, about.ResourceVersion, string(about.UID),
 		}, func(text string) bool { return !utf8.ValidString(text) })
 }
+
+func odd(t metav1.Time) bool { return !t.IsZero() && (!ordinary(t.Time) || t.Nanosecond() != 0) }
 
 // fieldsOf lists the fields that a plain Event has, in the form of managedFields.
 func fieldsOf(e *corev1.Event) string {
@@ -92,6 +68,9 @@ func fieldsOf(e *corev1.Event) string {
 	add(true, `"f:involvedObject":{}`)
 	add(!e.LastTimestamp.IsZero(), `"f:lastTimestamp":{}`)
 	add(e.Message != "", `"f:message":{}`)
+	if len(e.Annotations) > 0 { // whose valid names need no escapes
+		add(true, `"f:metadata":{"f:annotations":{".":{},"f:`+strings.Join(slices.Sorted(maps.Keys(e.Annotations)), `":{},"f:`)+`":{}}}`)
+	}
 	add(e.Reason != "", `"f:reason":{}`)
 	add(e.ReportingController != "", `"f:reportingComponent":{}`)
 	add(e.ReportingInstance != "", `"f:reportingInstance":{}`)

@@ -34,5 +34,5 @@ func UpdateLease(r Request, stored []byte, storedRevision int64) (Write, bool) {
 		return Write{}, false
 	}
 	lease.Spec.RenewTime, lease.ManagedFields = renewed, r.entries(leaseKind, fields)
-	return newWrite(leaseKind, lease)
+	return newWrite(&leaseKind, lease)
 }

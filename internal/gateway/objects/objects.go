@@ -14,6 +14,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
 )
 
 // MaxBytes is the largest body or stored value that is taken. It is far below the apiserver's limits and the store's.
@@ -37,8 +38,7 @@ type Write struct {
 	Name  string
 	Value []byte // before any encryption
 
-	kind   schema.GroupVersionKind
-	object object
+	kind *schema.GroupVersionKind
 }
 
 type object interface {
@@ -49,18 +49,27 @@ type object interface {
 	Unmarshal([]byte) error
 }
 
-func newWrite(kind schema.GroupVersionKind, o object) (Write, bool) {
+func newWrite(kind *schema.GroupVersionKind, o object) (Write, bool) {
 	o.SetResourceVersion("")
-	return Write{Name: o.GetName(), Value: appendProtobuf(nil, kind, o), kind: kind, object: o}, true
+	return Write{Name: o.GetName(), Value: appendProtobuf(nil, *kind, o), kind: kind}, true
 }
 
-// AppendReply appends the body of the answer to a write that was stored at a revision. It is not safe for concurrent use.
+// AppendReply appends the body of the answer to a write that was stored at a revision.
 func (w Write) AppendReply(b []byte, revision int64, json bool) []byte {
-	w.object.SetResourceVersion(strconv.FormatInt(revision, 10))
+	stored := objectIn(w.Value)
 	if json {
-		return appendJSON(b, w.kind, w.object)
+		var o object = new(corev1.Event)
+		if w.kind == &leaseKind {
+			o = new(coordinationv1.Lease)
+		}
+		utilruntime.Must(o.Unmarshal(stored)) // it was made here
+		o.SetResourceVersion(strconv.FormatInt(revision, 10))
+		return appendJSON(b, *w.kind, o)
 	}
-	return appendProtobuf(b, w.kind, w.object)
+	bench := workbenches.Get().(*workbench)
+	defer bench.clear()
+	meta := bench.with(stored.field(objectMeta), metaVersion, bench.keep(strconv.AppendInt(bench.bytes, revision, 10)))
+	return appendStored(b, w.Value, bench.with(stored, objectMeta, meta))
 }
 
 // wholeSeconds returns a time as it is stored.

@@ -94,20 +94,28 @@ func TestEventsAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 			if dice.IntN(4) == 0 {
 				e.Namespace, e.InvolvedObject.Namespace = "default", ""
 			}
+			e.Annotations = oneOf(dice, nil, nil, map[string]string{"a": ""}, map[string]string{"starved_resource": "memory", "Z.example/b": e.Message, "a-b": "<", "a": "1"})
 			got, taken := CreateEvent(requestFor(e, oneOf(dice, asJSON, asProtobuf), nil))
 			want := must(fields.Update(new(corev1.Event), e, "kubelet")).(*corev1.Event)
 			if taken {
-				want.UID, want.CreationTimestamp = got.object.GetUID(), metav1.Now()
+				want.UID, want.CreationTimestamp = must(runtime.Decode(scheme.Codecs.UniversalDeserializer(), got.Value)).(*corev1.Event).UID, metav1.Now()
 			}
 			checkWrite(t, got, taken, want)
 			for count := 2; count < 5; count++ {
 				time.Sleep(time.Duration(dice.IntN(2000)) * time.Millisecond)
-				patch := map[string]any{"count": count, "lastTimestamp": time.Unix(1.8e9+int64(count), 0).In(time.FixedZone("", 3600)), "message": fmt.Sprint("<", count)}
+				patch := map[string]any{"count": oneOf(dice, count, -count, count<<(7*dice.IntN(5))), "lastTimestamp": time.Unix(1.8e9+int64(count), 0).In(time.FixedZone("", 3600)), "message": fmt.Sprint("<", strings.Repeat("\"é", dice.IntN(1<<dice.IntN(13))), count)}
 				for range dice.IntN(3) {
 					delete(patch, oneOf(dice, "count", "lastTimestamp", "message"))
 				}
 				body, patched := must(json.Marshal(patch)), new(corev1.Event)
-				got, taken = PatchEvent(requestFor(want, asPatch, body), got.Value)
+				next, taken := oneOf(dice, PatchEvent, PatchOwnEvent)(requestFor(want, asPatch, body), got.Value)
+				if patch["count"] != nil && want.Count == 0 || patch["lastTimestamp"] != nil && want.LastTimestamp.IsZero() || patch["message"] != nil && want.Message == "" {
+					if taken {
+						t.Fatalf("%s was taken, though it sets a new field of %v", body, want)
+					}
+					continue
+				}
+				got = next
 				must(0, json.Unmarshal(must(strategicpatch.StrategicMergePatch(encode(asJSON, want), body, want)), patched))
 				want = must(fields.Update(want, patched, "kubelet")).(*corev1.Event)
 				checkWrite(t, got, taken, want)
@@ -126,6 +134,7 @@ func TestOtherCreatesAreDeclined(t *testing.T) {
 		"a version":                   func(e *corev1.Event) { e.ResourceVersion = "5" },
 		"a generation":                func(e *corev1.Event) { e.Generation = 5 },
 		"a label":                     func(e *corev1.Event) { e.Labels = map[string]string{"": ""} },
+		"a bad annotation":            func(e *corev1.Event) { e.Annotations = map[string]string{`"`: ""} },
 		"a finalizer":                 func(e *corev1.Event) { e.Finalizers = []string{"a"} },
 		"an event time":               func(e *corev1.Event) { e.EventTime = metav1.NowMicro() },
 		"a series":                    func(e *corev1.Event) { e.Series = new(corev1.EventSeries) },
@@ -161,6 +170,7 @@ func TestOtherPatchesAreDeclined(t *testing.T) {
 	for _, patch := range []string{
 		`{}`, `null`, `[]`, `{"count":1}`, `{"count":0}`, `{"count":2.5}`, `{"count":"2"}`, `{"count":4294967298}`, `{"count":2,"count":3}`, `{"count":2}x`,
 		`{"count":2,"message":null}`, `{"count":2,"reason":"x"}`, `{"count":2,"$patch":"replace"}`, `{"lastTimestamp":"2027-01-08T00:00:00.5Z"}`,
+		`{"count":2,"message":""}`, `{"count":null,"message":"a"}`, `{"count":2,"lastTimestamp":null}`, `{"count":2,"lastTimestamp":"0001-01-01T00:00:00Z"}`, `{"count":2,"last":"a"}`,
 	} {
 		if _, taken := PatchEvent(requestFor(usualEvent(), asPatch, []byte(patch)), stored.Value); taken {
 			t.Errorf("%s was taken", patch)
@@ -245,9 +255,10 @@ func BenchmarkWrite(b *testing.B) {
 	patch := requestFor(usualEvent(), asPatch, []byte(`{"count":2,"lastTimestamp":"2027-01-08T10:00:00Z","message":"Back-off restarting failed container web"}`))
 	renew, stored := requestFor(renewal(lease), asProtobuf, nil), encode(asProtobuf, lease)
 	for name, write := range map[string]func() (Write, bool){
-		"create": func() (Write, bool) { return CreateEvent(create) },
-		"patch":  func() (Write, bool) { return PatchEvent(patch, created.Value) },
-		"renew":  func() (Write, bool) { return UpdateLease(renew, stored, 7) },
+		"create":        func() (Write, bool) { return CreateEvent(create) },
+		"patch":         func() (Write, bool) { return PatchEvent(patch, created.Value) },
+		"patch its own": func() (Write, bool) { return PatchOwnEvent(patch, created.Value) },
+		"renew":         func() (Write, bool) { return UpdateLease(renew, stored, 7) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			var reply []byte

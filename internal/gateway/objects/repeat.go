@@ -1,0 +1,89 @@
+package objects
+
+import (
+	"bytes"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+)
+
+// PatchEvent takes the patch by which client-go repeats an Event: a new count, time and message.
+func PatchEvent(r Request, stored []byte) (Write, bool) {
+	var event corev1.Event
+	if !decodeProtobuf(stored, eventKind, &event) || !r.names(&event.ObjectMeta) || event.ResourceVersion != "" ||
+		!plain(&event) || r.soleFields(eventKind, event.ManagedFields) != fieldsOf(&event) {
+		return Write{}, false
+	}
+	return PatchOwnEvent(r, stored)
+}
+
+// PatchOwnEvent is PatchEvent for the Value of an earlier Write of that Event, which it need not decode.
+//
+// Every such value is a plain Event with one manager, who has exactly the fields that are set. A patch that is taken
+// changes only fields that are set, and leaves them set, so that stays true, and of the manager's entry only the time changes.
+func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
+	w := workbenches.Get().(*workbench)
+	defer w.clear()
+	old := objectIn(stored)
+	count, _ := protowire.ConsumeVarint(old.field(eventCount))
+	changes, ok := r.repetition(w, int32(count))
+	event, meta := old, old.field(objectMeta)
+	for _, c := range changes {
+		if c.value != nil {
+			ok = ok && isSet(old.field(c.field), c.field) && isSet(c.value, c.field)
+			event = w.with(event, c.field, c.value)
+		}
+	}
+	managed := meta.field(metaManaged)
+	if !ok || len(event) > MaxBytes || bytes.Equal(event, old) || string(managed.field(managedManager)) != r.manager() {
+		return Write{}, false
+	}
+	meta = w.with(meta, metaManaged, w.with(managed, managedTime, w.time(wholeSeconds(r.Now))))
+	return Write{Name: r.Name, Value: appendStored(nil, stored, w.with(event, objectMeta, meta)), kind: &eventKind}, true
+}
+
+func isSet(value message, field protowire.Number) bool {
+	return len(value) > 0 && (field != eventCount || value[0] != 0)
+}
+
+// A change has no value if the patch leaves its field alone.
+type change struct {
+	field protowire.Number
+	value message
+}
+
+// repetition reads a patch.
+func (r Request) repetition(w *workbench, oldCount int32) (changes [3]change, ok bool) {
+	const noText = "\xff" // which JSON cannot give
+	var patch struct {
+		Count         *int32  `json:"count"`
+		LastTimestamp *string `json:"lastTimestamp"`
+		Message       *string `json:"message"`
+
+		count         int32
+		last, message string
+	}
+	patch.count, patch.last, patch.message = oldCount, noText, noText
+	patch.Count, patch.LastTimestamp, patch.Message = &patch.count, &patch.last, &patch.message // so that a null shows
+	if kind := types.PatchType(r.ContentType); kind != types.StrategicMergePatchType && kind != types.MergePatchType ||
+		!decodeJSON(r.Body, &patch) || patch.Count == nil || patch.LastTimestamp == nil || patch.Message == nil {
+		return changes, false
+	}
+	if patch.count != oldCount {
+		changes[0] = change{eventCount, w.keep(protowire.AppendVarint(w.bytes, uint64(patch.count)))}
+	}
+	if patch.last != noText {
+		last, err := time.Parse(time.RFC3339, patch.last)
+		if err != nil || last.IsZero() || odd(metav1.NewTime(last)) {
+			return changes, false
+		}
+		changes[1] = change{eventLast, w.time(metav1.NewTime(last))}
+	}
+	if patch.message != noText {
+		changes[2] = change{eventMessage, w.keep(append(w.bytes, patch.message...))}
+	}
+	return changes, patch.message != ""
+}
