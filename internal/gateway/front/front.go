@@ -13,19 +13,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/quick"
 )
 
 const (
-	// A handshake costs up to a millisecond. At this rate for each core, the nodes of a gateway that has
-	// gone leave most of the time to the renewals of those that are connected.
-	handshakesPerCore = 250
-	handshakeTimeout  = 10 * time.Second
+	handshakeTimeout = 10 * time.Second
 
 	// idleTimeout is kube-apiserver's, and longer than client-go's.
 	idleTimeout     = 90 * time.Second
@@ -52,13 +48,13 @@ type Server struct {
 	Options
 	Loops *poll.Loops // which read the connections that speak HTTP/2
 
-	listener   net.Listener
-	handshakes *rate.Limiter
-	tls        *tls.Config
-	http       *http.Server // for HTTP/1.1
-	secured    *handoff
-	leaving    context.Context
-	leave      context.CancelFunc
+	listener net.Listener
+	places   chan struct{} // for greetings
+	tls      *tls.Config
+	http     *http.Server // for HTTP/1.1
+	secured  *handoff
+	leaving  context.Context
+	leave    context.CancelFunc
 
 	peers       sync.Map // a set of *Peer
 	connections atomic.Int64
@@ -67,21 +63,18 @@ type Server struct {
 // Serve takes connections from a TCP listener until Shutdown, and keeps its loops until ctx ends.
 func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, error) {
 	// Reading is about half of the work, and fewer loops have fuller rounds.
-	loops, err := poll.Start(ctx, (runtime.GOMAXPROCS(0)+1)/2)
+	half := (runtime.GOMAXPROCS(0) + 1) / 2
+	loops, err := poll.Start(ctx, half)
 	if err != nil {
 		return nil, err
 	}
-	perSecond := handshakesPerCore * runtime.GOMAXPROCS(0)
-	s := &Server{Options: o, Loops: loops, listener: listener, handshakes: rate.NewLimiter(rate.Limit(perSecond), perSecond/100), secured: newHandoff(listener.Addr())}
+	s := &Server{Options: o, Loops: loops, listener: listener, places: make(chan struct{}, half), secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
 		DynamicRecordSizingDisabled: true,                  // or an answer of a few KiB would take several writes
 		ClientAuth:                  tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, s.handshakes.Wait(hello.Context())
-		},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.Credentials().Serving, nil },
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.Credentials().Serving, nil },
 	}
 	s.http = &http.Server{
 		Handler: o.Handler, IdleTimeout: idleTimeout, ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: mostHeaderBytes,
@@ -120,20 +113,31 @@ func (s *Server) greet(tcp net.Conn) {
 		s.connections.Add(-1)
 	})}
 	conn := tls.Server(peer.socket, s.tls)
-	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
-	defer cancel()
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if s.identify(peer, conn) != nil {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this
 		return
 	}
-	peer.chain, peer.checked = conn.ConnectionState().PeerCertificates, s.Credentials()
-	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
 	if conn.ConnectionState().NegotiatedProtocol == "h2" {
 		s.serveTwo(peer, conn)
 		return
 	}
+	peer.socket.Conn = quick.New(tcp)
 	s.peers.Store(peer, nil)
 	s.secured.give(conn)
+}
+
+// identify makes the handshake, and finds who the peer is.
+func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
+	defer cancel()
+	peer.socket.greeting = &greeting{places: s.places, over: ctx.Done()}
+	defer peer.socket.greeting.leave()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	peer.socket.greeting, peer.chain, peer.checked = nil, conn.ConnectionState().PeerCertificates, s.Credentials()
+	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
+	return nil
 }
 
 func (s *Server) serveTwo(peer *Peer, conn net.Conn) {

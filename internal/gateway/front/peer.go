@@ -32,8 +32,24 @@ func (p *Peer) hangUp() { _ = p.socket.Close() } // an error means that it is cl
 // A socket says when it is closed, whoever has come to own it.
 type socket struct {
 	poll.Socket
-	peer   *Peer
-	closed func()
+	peer     *Peer
+	closed   func()
+	greeting *greeting // until the handshake is done
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if s.greeting == nil {
+		return s.Socket.Read(p)
+	}
+	s.greeting.leave()
+	n, err := s.Socket.Read(p)
+	if err == nil {
+		err = s.greeting.enter()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return n, nil
 }
 
 func (s *socket) Close() error {

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/pause"
@@ -14,6 +15,9 @@ const (
 	lagEvery = 5 * time.Millisecond
 	// lagAllowance is how long a request may wait before the gateway reads it.
 	lagAllowance = 4 * time.Millisecond
+
+	// Only a lag that stands for this many measurements counts. That of a single stall passes by itself.
+	standingLags = 4
 
 	lowestCeiling = 16
 	// At each measurement the ceiling grows by this part, or falls by at most that.
@@ -36,8 +40,10 @@ func (c ceiling) after(lag time.Duration, seated int) ceiling {
 
 // FollowLag gives the gate a ceiling, and returns when ctx ends.
 func (g *Gate) FollowLag(ctx context.Context, lag func() time.Duration) {
-	for pause.For(ctx, lagEvery) {
-		g.lagged(lag())
+	var latest [standingLags]time.Duration
+	for i := 0; pause.For(ctx, lagEvery); i++ {
+		latest[i%standingLags] = lag()
+		g.lagged(slices.Min(latest[:]))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
+	rbacv1 "k8s.io/api/rbac/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
@@ -91,6 +92,9 @@ func (f *Fleet) Join(ctx context.Context) error {
 			return fmt.Errorf("create a namespace: %w", err)
 		}
 	}
+	if err := f.grantEventsAPI(ctx); err != nil {
+		return fmt.Errorf("let nodes write to events.k8s.io: %w", err)
+	}
 	var joins errgroup.Group
 	joins.SetLimit(joining)
 	for first := 0; first < f.Nodes; first += nodesPerCrew {
@@ -110,6 +114,21 @@ func (f *Fleet) Join(ctx context.Context) error {
 	ctx, f.stopUpdating = context.WithCancel(ctx)
 	f.updating.Go(func() { f.updateNodes(ctx) })
 	return nil
+}
+
+// grantEventsAPI gives nodes a right that Kubernetes does not, if the load needs it.
+func (f *Fleet) grantEventsAPI(ctx context.Context) error {
+	if !f.EventsAPI {
+		return nil
+	}
+	name := metav1.ObjectMeta{Name: "drill-events"}
+	_, roleErr := f.Admin.RbacV1().ClusterRoles().Create(ctx, &rbacv1.ClusterRole{
+		ObjectMeta: name, Rules: []rbacv1.PolicyRule{{APIGroups: []string{"events.k8s.io"}, Resources: []string{"events"}, Verbs: []string{"create", "patch"}}},
+	}, metav1.CreateOptions{})
+	_, err := f.Admin.RbacV1().ClusterRoleBindings().Create(ctx, &rbacv1.ClusterRoleBinding{
+		ObjectMeta: name, RoleRef: rbacv1.RoleRef{Kind: "ClusterRole", Name: name.Name}, Subjects: []rbacv1.Subject{{Kind: rbacv1.GroupKind, Name: "system:nodes"}},
+	}, metav1.CreateOptions{})
+	return errors.Join(roleErr, err)
 }
 
 // order has a crew's nodes join.
