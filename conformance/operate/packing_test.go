@@ -3,8 +3,10 @@ package operate
 import (
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -161,5 +163,44 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 			c.Up()
 			expectKept()
 		})
+	}
+}
+
+// Either the writes that come while the snapshot is saved, or the follower, would be a reason to keep the old log.
+func TestDeletedTextGoesUnderSteadyWritesWithAFollowerAway(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6"
+	const settings = "a line of settings that every value has, which is long enough to be worth packing, and has no repeat; "
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, history: 1s}]", Args: []string{"--no-restart"}})
+	client := c.Client("")
+	for i := range 500 {
+		put(t, client, fmt.Sprint("/gone/", i), settings+"password="+secret)
+		put(t, client, fmt.Sprint("/kept/", i), fmt.Sprint(settings, i))
+	}
+	ballast, random := make([]byte, 1<<20), rand.NewChaCha8([32]byte{})
+	for i := range 16 { // which keeps the snapshot larger than the log that the follower misses
+		_, _ = random.Read(ballast)
+		put(t, client, fmt.Sprint("/ballast/", i), string(ballast))
+	}
+	_, err := client.Delete(patient(t), "/gone/", clientv3.WithPrefix())
+	check(t, err)
+	time.Sleep(8 * time.Second) // as above
+	replicas := harness.Shard(c.WaitReady(), "default").Replicas
+	away := replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Role == "follower" })]
+	c.Kill(away.ID)
+	stale := func() []string {
+		return slices.DeleteFunc(dataFilesWith(t, c, secret), func(path string) bool { return strings.HasPrefix(path, away.DataDir) })
+	}
+	if len(stale()) < 2 {
+		t.Fatal("the files did not show the text to begin with")
+	}
+	for began := time.Now(); len(stale()) > 0; {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatalf("the deleted text is still in %v", stale())
+		}
+		for range 1000 {
+			put(t, client, "/steady", "")
+			time.Sleep(2 * time.Millisecond)
+		}
 	}
 }

@@ -133,7 +133,7 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 			continue
 		}
 		if kind == frameCommonIndex {
-			c.drive(func(*consensus.Node) { c.peers[from].common.parse(payload) })
+			c.drive(func(*consensus.Node) { p.common.parse(payload) })
 			continue
 		}
 		m, err := consensus.ParseMessage(payload)

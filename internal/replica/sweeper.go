@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -107,20 +106,26 @@ func (s *sweeper) finish(sweep *state.Sweep) error {
 	if !discarded {
 		return err
 	}
+	through, err := s.log.EndSegment() // or the entries that come while the snapshot is saved would keep that file
+	if err != nil {
+		return err
+	}
 	// A busy shard soon saves a snapshot anyway, and the replicas of a quiet one take turns.
-	stale := staleFiles{replaceAt: s.now() + s.gap(s.store.Load().Stats())/60*time.Duration(1+s.self.RaftID%5)}
-	s.drive(func(n *consensus.Node) { stale.through = n.Status().Applied.Index })
-	s.stale.Store(&stale)
+	s.stale.Store(&staleFiles{through, s.now() + s.gap(s.store.Load().Stats())/60*time.Duration(1+s.self.RaftID%5)})
 	s.Log.Info("swept the dictionaries", "held", len(s.store.Load().Dictionaries()))
 	return nil
 }
 
-// wantsSnapshot reports whether the files have kept discarded text for long enough.
-func (s *sweeper) wantsSnapshot() bool {
-	stale := s.stale.Load()
-	if stale == nil || s.now() < stale.replaceAt {
-		return false
+// overdue returns the index through which the files have kept discarded text for long enough, or 0.
+func (s *sweeper) overdue() uint64 {
+	if stale := s.stale.Load(); stale != nil && s.now() >= stale.replaceAt {
+		return stale.through
 	}
+	return 0
+}
+
+func (s *sweeper) wantsSnapshot() bool {
 	newest, _ := s.log.Snapshot() // which has no error
-	return newest.GetMetadata().GetIndex() <= stale.through
+	through := s.overdue()
+	return through > 0 && newest.GetMetadata().GetIndex() <= through
 }

@@ -23,7 +23,8 @@ type truncator struct {
 	*opening
 	gauge     *diskGauge
 	drive     driver
-	allowance func() int64 // the size of the files at which a snapshot is due
+	allowance func() int64  // the size of the files at which a snapshot is due
+	overdue   func() uint64 // the last entry that may have text which a sweep has discarded, and is kept for nobody who is away
 
 	common   commonIndex // changes under the core's lock
 	mark     uint64      // the applied index at markedAt
@@ -40,7 +41,7 @@ func (t *truncator) step() {
 	}
 	if due || t.spareLogCrowdsDisk() {
 		keepFrom := t.neededFrom(recent)
-		if room, _ := t.gauge.measure(); !room.tight() {
+		if room, _ := t.gauge.measure(); !room.tight() && uint64(t.common) >= t.overdue() {
 			keepFrom = min(keepFrom, t.common.keepFrom(t.log))
 		}
 		t.truncateLog(keepFrom)

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -111,6 +112,22 @@ func TestTruncateFreesWhatIsNotInUse(t *testing.T) {
 	must(t, l.Truncate(math.MaxUint64))
 	if sizes := l.Sizes(); len(m.paths(t, "")) != 2 || sizes.SinceSnapshot != 0 || sizes.Total != sizes.Snapshot+headerBytes+2*sectorBytes { // a write for each Truncate
 		t.Errorf("sizes %+v, files %v", sizes, m.paths(t, ""))
+	}
+}
+
+func TestAnEndedSegmentGoesThoughEntriesFollowTheSnapshot(t *testing.T) {
+	m, l := busyMachine(t)
+	old := m.paths(t, segmentSuffix)
+	through, err := l.EndSegment()
+	must(t, err)
+	appendEntries(t, l, 2, 1, 1)
+	must(t, l.SaveSnapshot(metaAt(through+1, 2), stateAt(through+1)))
+	must(t, l.Truncate(math.MaxUint64))
+	if left := m.paths(t, segmentSuffix); slices.Contains(left, old[len(old)-1]) {
+		t.Errorf("the files were %v, and are %v", old, left)
+	}
+	if last, _ := m.open(t).LastIndex(); last != through+2 {
+		t.Errorf("the log ends at %d, not %d", last, through+2)
 	}
 }
 

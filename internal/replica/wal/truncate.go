@@ -25,6 +25,13 @@ func (l *Log) Truncate(keepFrom uint64) error {
 	)
 }
 
+// EndSegment returns the last entry's index, and has later entries go to a new segment.
+// With a snapshot at that index or past it, Truncate can then remove all that the log holds now.
+func (l *Log) EndSegment() (through uint64, err error) {
+	err = l.amend(func(c *change) { c.last, through = true, l.lastIndexLocked() })
+	return through, err
+}
+
 // advanceBase durably gives up what Truncate may remove, and returns the first segment left.
 func (l *Log) advanceBase(keepFrom uint64) (uint64, error) {
 	l.tail.Lock()
