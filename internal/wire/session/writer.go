@@ -73,6 +73,7 @@ type Writer struct {
 
 	clients clients
 	mark    mark     // what writes carry
+	latest  mark     // of those that came with no recall
 	recalls []recall // not yet released, oldest first
 
 	credit  credit
@@ -156,7 +157,10 @@ func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 }
 
 func (w *Writer) begin(write *Write, packed *Packed, now time.Duration) {
-	p := progress{tie: write.Caller.Tie(), packed: packed}
+	p := progress{tie: write.Caller.Tie(), packed: packed, mark: w.latest}
+	if p.tie.Line != nil && p.mark.stamp != 0 && !w.covers(p.tie.Line.Seen().Asked, p.mark) {
+		p.tie.Line.Probe()
+	}
 	wait := MaxWait
 	if !write.Began.IsZero() {
 		wait += min(write.Began.Sub(w.options.Epoch)-now, 0)
@@ -329,7 +333,7 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
 		Tied:     p.tie.Line != nil,
-		Stamp:    w.mark.stamp,
+		Stamp:    w.markOf(p).stamp,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Regular:  write.Ticket.Regular,
