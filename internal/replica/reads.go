@@ -106,23 +106,18 @@ func (r *reader) startAfterWrites(group []question) {
 	if len(group) == 0 {
 		return
 	}
-	start := func(ok bool) {
+	calls := 0
+	for _, q := range group {
+		calls += q.Calls()
+	}
+	r.readAfterWrites(calls, func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)
 			}
 			r.conn.Flush()
 		}()
-	}
-	if keys := r.ownKeysOf(group); keys != nil {
-		r.readKeys(keys, start)
-		return
-	}
-	calls := 0
-	for _, q := range group {
-		calls += q.Calls()
-	}
-	r.readAfterWrites(calls, start)
+	})
 }
 
 // start answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.

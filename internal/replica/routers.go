@@ -103,19 +103,7 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.pass()
 	}
 	in.received.Add(&in.from.Router, &w)
-	in.received.SetKey(in.keyOf(w.Command.Op))
 	return nil
-}
-
-// keyOf is for the write that has just passed check.
-func (in *intake) keyOf(op shardapi.Op) proposer.Key {
-	switch {
-	case !in.getsSettleOwnKeys() || op == shardapi.OpLeaseGrant || op == shardapi.OpOpenSession || op == shardapi.OpCompact:
-		return proposer.NoKey
-	case op == shardapi.OpPut || op == shardapi.OpTxn && in.request.SwapsOrCreates():
-		return proposer.KeyOf(in.request.FirstPut().Key)
-	}
-	return proposer.EveryKey
 }
 
 func (in *intake) takeHold(payload []byte) error {

@@ -22,13 +22,11 @@ type round struct {
 //
 // Only passed keeps answers right. Whom reads wait for, and how long, decides just how often a write has to be sent again.
 type recalls struct {
-	issued, passed    shardapi.Stamp // the latest, and the latest whose reads have gone on
-	inRound, next     []func(ok bool)
-	earlier           []round        // still held, oldest first. They go on with inRound at the latest
-	writing           []*Router      // those that have lately sent a client's write or said that one waits, and missed no recall since
-	newest, announced shardapi.Stamp // of any kind, and the latest that was sent with no recall
-	keys              ownKeys
-	commits           delays
+	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
+	inRound, next  []func(ok bool)
+	earlier        []round   // still held, oldest first. They go on with inRound at the latest
+	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
+	commits        delays
 }
 
 // recalled is what recalls knows of one router.
@@ -147,13 +145,8 @@ func (p *Proposer) beginRound(now time.Duration) {
 }
 
 func (k *recalls) issue(now time.Duration) shardapi.Stamp {
-	k.issued = k.newStamp(now)
+	k.issued = max(shardapi.Stamp(now), k.issued+1)
 	return k.issued
-}
-
-func (k *recalls) newStamp(now time.Duration) shardapi.Stamp {
-	k.newest = max(shardapi.Stamp(now), k.newest+1)
-	return k.newest
 }
 
 // enlist has the next reads wait for a router.
@@ -165,12 +158,6 @@ func (k *recalls) enlist(r *Router, now time.Duration) {
 
 // admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
 func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
-	needed := k.passed
-	for i, w := range received.writes {
-		if k.keys.write(w, now) {
-			received.writes[i].stamp, needed = -1, k.newest
-		}
-	}
 	if !slices.ContainsFunc(received.writes, func(w pendingWrite) bool { return w.tied }) {
 		return
 	}
@@ -178,7 +165,7 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
-		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: needed.Append(nil)})
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
 	}
 	taken := len(received.commands)
 	if from.resends = max(from.resends-taken, size-taken); taken < size {

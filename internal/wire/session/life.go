@@ -45,5 +45,5 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 		p.tie.Line.Probe()
 	}
 	until = now - age + life
-	return min(until, surely), until > needed && age < longLife && w.covers(seen.Asked, w.markOf(p))
+	return min(until, surely), until > needed && age < longLife && w.covers(seen.Asked, w.mark)
 }

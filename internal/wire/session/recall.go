@@ -47,21 +47,6 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 	w.release(now)
 }
 
-// Stamped takes a stamp for the writes that arrive from now on.
-func (w *Writer) Stamped(conn Conn, stamp shardapi.Stamp, now time.Duration) {
-	if conn == w.conn {
-		w.latest = mark{stamp, now}
-	}
-}
-
-// markOf returns the one that a write carries.
-func (w *Writer) markOf(p *progress) mark {
-	if p.mark.heardAt > w.mark.heardAt && p.mark.stamp > w.mark.stamp {
-		return p.mark
-	}
-	return w.mark
-}
-
 // askForRecalls tells the leader that a write waits for a client that is far, or may be. A leader recalls only the routers that
 // it knows to be writing, so this one would else learn of its reads when they had overtaken the write, a whole probe later.
 func (w *Writer) askForRecalls(c *client, now time.Duration) {

@@ -44,7 +44,6 @@ type Write struct {
 // progress is how far a Write has got. Times are on the Writer's clock.
 type progress struct {
 	tie      presence.Tie
-	mark     mark    // the latest when it arrived
 	unsentOf *client // set while a tied write has no attempt under way
 
 	sendBy, answerBy time.Duration

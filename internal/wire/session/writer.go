@@ -73,7 +73,6 @@ type Writer struct {
 
 	clients clients
 	mark    mark     // what writes carry
-	latest  mark     // of those that came with no recall
 	recalls []recall // not yet released, oldest first
 
 	credit  credit
@@ -157,10 +156,7 @@ func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 }
 
 func (w *Writer) begin(write *Write, packed *Packed, now time.Duration) {
-	p := progress{tie: write.Caller.Tie(), packed: packed, mark: w.latest}
-	if p.tie.Line != nil && p.mark.stamp != 0 && !w.covers(p.tie.Line.Seen().Asked, p.mark) {
-		p.tie.Line.Probe()
-	}
+	p := progress{tie: write.Caller.Tie(), packed: packed}
 	wait := MaxWait
 	if !write.Began.IsZero() {
 		wait += min(write.Began.Sub(w.options.Epoch)-now, 0)
@@ -333,7 +329,7 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
 		Tied:     p.tie.Line != nil,
-		Stamp:    w.markOf(p).stamp,
+		Stamp:    w.mark.stamp,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Regular:  write.Ticket.Regular,

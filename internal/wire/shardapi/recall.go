@@ -19,9 +19,6 @@ const (
 	FrameHold   = 35
 )
 
-// FrameStamp carries a Stamp for which no read is held. Writes that arrive after it should carry it.
-const FrameStamp = 44
-
 // Overtaken is decided before the log, between replica and shard client only: a read has gone on since the write's client was
 // last heard from. Reply.Body is that read's Stamp.
 const Overtaken Code = 96

@@ -243,13 +243,6 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				c.writer.Granted(conn, grant)
 				c.writer.Pump(now)
 			})
-		case shardapi.FrameStamp:
-			stamp, err := shardapi.ParseStamp(payload)
-			if err != nil {
-				return
-			}
-			answers.handOver()
-			c.update(func(now time.Duration) { c.writer.Stamped(conn, stamp, now) })
 		case shardapi.FrameRecall:
 			stamp, err := shardapi.ParseStamp(payload)
 			if err != nil {
