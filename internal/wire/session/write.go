@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -33,12 +34,24 @@ type Caller interface {
 type Write struct {
 	Op       shardapi.Op
 	Body     []byte
+	Put      Put       // the first in Body, if that has been parsed already
 	Deadline time.Time // zero for none
 	Began    time.Time // when MaxWait began to count, or zero for at Submit
 	Ticket   admission.Ticket
 	Caller   Caller
 
 	progress progress
+}
+
+// A Put is a key and its value, as parts of a write's body.
+type Put struct{ Key, Value []byte }
+
+// FirstPut returns the zero Put for a request that has none.
+func FirstPut(r *etcdwire.Request) Put {
+	if put := r.FirstPut(); put != nil {
+		return Put{put.Key, put.Value}
+	}
+	return Put{}
 }
 
 // progress is how far a Write has got. Times are on the Writer's clock.

@@ -84,12 +84,11 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 	if w.Op == shardapi.OpStep {
 		return packLoad(d, w.Body)
 	}
-	request := parsers.Get().(*etcdwire.Request)
-	defer parsers.Put(request)
-	if request.Parse(w.Op, w.Body) != nil || request.FirstPut() == nil {
+	put := firstPut(w)
+	if len(put.Value) < packing.MinValueBytes {
 		return nil
 	}
-	put, p := request.FirstPut(), session.NewPacked()
+	p := session.NewPacked()
 	var ok bool
 	if p.Value, ok = d.Pack(p.Value[:0], put.Key, put.Value); ok {
 		p.Body, ok = etcdwire.AppendWithout(p.Body[:0], w.Body, put.Value)
@@ -99,6 +98,18 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 		return nil
 	}
 	return p
+}
+
+func firstPut(w *session.Write) session.Put {
+	if w.Put.Key != nil {
+		return w.Put
+	}
+	request := parsers.Get().(*etcdwire.Request)
+	defer parsers.Put(request)
+	if request.Parse(w.Op, w.Body) != nil {
+		return session.Put{}
+	}
+	return session.FirstPut(request)
 }
 
 // packLoad leaves each value in its place in the body.
