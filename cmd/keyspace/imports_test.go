@@ -31,7 +31,8 @@ var mayImport = map[string]string{
 	"netpace":  "",
 	"presence": "",
 	"quick":    "",
-	"rpc":      "netpace presence quick tlsio",
+	"warm":     "",
+	"rpc":      "netpace presence quick tlsio warm",
 	"trust":    "",
 	"disk":     "faults",
 
@@ -49,18 +50,18 @@ var mayImport = map[string]string{
 	"link":      "netpace pause quick tlsio topology",
 
 	// A Raft group's client: a router, a command, or a stripe's replica at its ordering group.
-	"session":     "link presence topology",
+	"session":     "link presence topology warm",
 	"shardclient": "session",
 
 	// The replica's side and the router's side.
 	"wal":        "disk version",
 	"consensus":  "shardapi wal",
-	"state":      "etcdwire",
+	"state":      "etcdwire warm",
 	"replica":    "proposer relay rounds shardclient state threads topology traffic",
 	"proposer":   "consensus link topology",
 	"relay":      "",
 	"stripes":    "rounds shardclient",
-	"fanout":     "shardclient",
+	"fanout":     "shardclient threads",
 	"leaseparts": "shardclient",
 	"locks":      "etcdwire pause rpc",
 	"doorman":    "pause rpc topology",

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -12,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // A get is a client's linearizable read of one key, on its way in a batch. Like a write, it has no goroutine and is recycled.
@@ -22,7 +22,7 @@ type get struct {
 	parts  [2][]byte
 }
 
-var getPool = sync.Pool{New: func() any { return new(get) }}
+var getPool warm.Pool[get]
 
 // A getWay is how gets reach one Raft group.
 type getWay struct {
@@ -57,7 +57,7 @@ func startGet(call *rpc.Call, c claim) {
 		c.fail(call, outcome{shardapi.Refused, retryAfter})
 		return
 	}
-	g := getPool.Get().(*get)
+	g := getPool.Get()
 	g.claim, g.call = c, call
 	way.Submit(c.ticket, g)
 }
@@ -70,6 +70,12 @@ func (g *get) Leaves(at time.Time) { g.claim.left = at }
 
 // Tie is that of the call.
 func (g *get) Tie() presence.Tie { return g.call.Tie() }
+
+// Warm prepares for Found.
+func (g *get) Warm() {
+	warm.Object(g)
+	g.call.Warm()
+}
 
 // Canceled reports whether the client has given up.
 func (g *get) Canceled() bool { return g.call.Canceled() }

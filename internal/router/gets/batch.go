@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // mostWait ends a batch whose leader neither answers nor steps down. Its callers' deadlines do not.
@@ -33,10 +34,17 @@ func (b *batch) recycle() {
 	batches.Put(b)
 }
 
+func (b *batch) warm() {
+	for _, get := range b.gets {
+		warm.Any(get)
+	}
+}
+
 // serve returns once it has answered every get.
 func (b *batch) serve(source Source) {
 	now := time.Now()
 	b.keys = b.keys[:0]
+	b.warm()
 	b.gets = slices.DeleteFunc(b.gets, func(get Get) bool {
 		if get.Canceled() {
 			get.Failed(shardapi.Unknown, 0)
@@ -55,6 +63,7 @@ func (b *batch) serve(source Source) {
 	defer buffer.Recycle()
 	answers := codec.NewReader(reply.Body)
 	defer b.replies.Send()
+	b.warm()
 	for _, get := range b.gets {
 		b.replies.Hold(get.Tie().Line)
 		code := reply.Code

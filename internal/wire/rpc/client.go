@@ -127,7 +127,7 @@ func (c *Conn) beginLocked(method string, timeout time.Duration) (id uint32, err
 	if err := c.errLocked(); err != nil {
 		return 0, err
 	}
-	if len(t.streams) >= t.peerMaxStreams || t.outBytesLocked()+t.unsentBytes > maxBacklogBytes {
+	if t.streams.count >= t.peerMaxStreams || t.outBytesLocked()+t.unsentBytes > maxBacklogBytes {
 		return 0, ErrBusy
 	}
 	id = (t.lastStreamID + 1) | 1
@@ -152,12 +152,12 @@ func (c *Conn) pingAckedLocked(uint64) bool { return false }
 
 func (c *Conn) goAwayLocked(lastID uint32) {
 	c.t.draining = true
-	for id, s := range c.t.streams {
-		if id > lastID {
+	for s := range c.t.streams.all() {
+		if s.id > lastID {
 			s.closeLocked(statusGoingAway)
 		}
 	}
-	if len(c.t.streams) == 0 {
+	if c.t.streams.count == 0 {
 		go c.Close()
 	}
 }
@@ -168,7 +168,9 @@ func (c *Conn) headersLocked(id uint32, h *headers, endStream bool) error {
 		return err
 	}
 	first := !s.responding
-	s.responding = true
+	if s.responding = true; first {
+		c.warmLocked(id + 2*answersAhead)
+	}
 	switch {
 	case first && h.code == "" && (h.httpStatus != "200" || !h.isGRPC):
 		s.exchange.abortLocked(status.Newf(codes.Unknown, "not a gRPC response: HTTP status %q", h.httpStatus))

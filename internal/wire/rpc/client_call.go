@@ -2,12 +2,13 @@ package rpc
 
 import (
 	"bytes"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // expireEvery is the least time between two searches for calls that have timed out.
@@ -23,7 +24,7 @@ type clientCall struct {
 	deadline time.Time // zero for none
 }
 
-var clientCalls = sync.Pool{New: func() any { return new(clientCall) }}
+var clientCalls warm.Pool[clientCall]
 
 // Go begins a unary call without waiting, and copies body. A timeout of 0 means none.
 //
@@ -42,7 +43,7 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 	if err != nil {
 		return false
 	}
-	call := clientCalls.Get().(*clientCall)
+	call := clientCalls.Get()
 	call.done, call.deadline, call.lastMessage = done, deadline, true
 	call.openLocked(&c.t, id, call)
 	if !call.trySendLocked(len(body), [][]byte{body}) {
@@ -52,6 +53,15 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 		c.wakeByLocked(deadline)
 	}
 	return true
+}
+
+// answersAhead is how far ahead of the answer that is being read a call is warmed. Answers mostly come in order.
+const answersAhead = 2
+
+func (c *Conn) warmLocked(id uint32) {
+	if s := c.t.streams.get(id); s != nil {
+		warm.Object(s)
+	}
 }
 
 func (c *clientCall) endedLocked() { c.abortLocked(statusNoTrailer) }
@@ -96,7 +106,7 @@ func (c *Conn) expireCalls() {
 	c.t.mu.Lock()
 	defer c.t.unlock()
 	now, next := time.Now(), time.Time{}
-	for _, s := range c.t.streams {
+	for s := range c.t.streams.all() {
 		switch call, ok := s.exchange.(*clientCall); {
 		case !ok || call.deadline.IsZero():
 		case !call.deadline.After(now):

@@ -172,7 +172,7 @@ func (t *transport) streamLocked(id uint32) (*stream, error) {
 	if id > t.lastStreamID || id%2 == 0 {
 		return nil, errProtocol
 	}
-	return t.streams[id], nil
+	return t.streams.get(id), nil
 }
 
 func (t *transport) handleDataLocked(h http2.FrameHeader, payload []byte) error {
@@ -243,7 +243,7 @@ func (t *transport) handleSettingsLocked(payload []byte) error {
 	}
 	t.frameLocked(http2.FrameSettings, http2.FlagSettingsAck, 0, 0)
 	if t.peerStreamWindow > oldWindow {
-		for _, s := range t.streams {
+		for s := range t.streams.all() {
 			if s.sendWindowLocked() > maxWindow {
 				return errFlowControl
 			}

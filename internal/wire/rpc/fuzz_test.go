@@ -48,8 +48,8 @@ func play(t *testing.T, end *transport, c *tape, finish func()) {
 	})
 	end.mu.Lock()
 	defer end.unlock()
-	if len(end.streams) != 0 || end.turns.first != nil || end.unsentBytes != 0 || end.heldBytes != 0 {
-		t.Errorf("left %d streams, %d unsent bytes and %d held", len(end.streams), end.unsentBytes, end.heldBytes)
+	if end.streams.count != 0 || end.turns.first != nil || end.unsentBytes != 0 || end.heldBytes != 0 {
+		t.Errorf("left %d streams, %d unsent bytes and %d held", end.streams.count, end.unsentBytes, end.heldBytes)
 	}
 	for reader := newScript(nil, &c.output); ; {
 		if _, err := reader.ReadFrame(); errors.Is(err, io.EOF) {
@@ -128,8 +128,8 @@ func FuzzClient(f *testing.F) {
 				_, err = stream.Recv()
 			}
 		})
-		if len(done) != 2 || len(c.t.streams) != 0 {
-			t.Errorf("two calls had %d outcomes and left %d streams", len(done), len(c.t.streams))
+		if len(done) != 2 || c.t.streams.count != 0 {
+			t.Errorf("two calls had %d outcomes and left %d streams", len(done), c.t.streams.count)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // prefixBytes is the size of what precedes a gRPC message: a flag that says
@@ -79,7 +81,7 @@ type stream struct {
 
 func (s *stream) openLocked(t *transport, id uint32, e exchange) {
 	s.t, s.id, s.exchange = t, id, e
-	t.streams[id] = s
+	t.streams.add(s)
 }
 
 // closeLocked forgets the stream and whatever it had left to send.
@@ -88,7 +90,7 @@ func (s *stream) closeLocked(why *status.Status) {
 		return
 	}
 	s.closed = true
-	delete(s.t.streams, s.id)
+	s.t.streams.remove(s)
 	if s.next != nil && s.unsentBytes > 0 {
 		s.t.turns.remove(s)
 	} else if s.next != nil {
@@ -181,6 +183,7 @@ func (s *stream) beginMessageLocked() (refusal *status.Status) {
 	default:
 		return statusTooManyRequests
 	}
+	warm.Room(s.message, size)
 	if s.missingBytes = size; s.gzipped {
 		s.message = append(s.message, s.prefix[0])
 		s.accountLocked(1)

@@ -23,7 +23,7 @@ type Progress struct {
 func (b Backlog) Progress() Progress {
 	b.t.mu.Lock()
 	defer b.t.unlock()
-	if s := b.t.streams[b.id]; s != nil {
+	if s := b.t.streams.get(b.id); s != nil {
 		return s.progressLocked()
 	}
 	return Progress{}
@@ -40,7 +40,7 @@ func (s *stream) progressLocked() Progress {
 func (b Backlog) Drop() {
 	b.t.mu.Lock()
 	defer b.t.unlock()
-	if s := b.t.streams[b.id]; s != nil {
+	if s := b.t.streams.get(b.id); s != nil {
 		s.exchange.abortLocked(statusNotRead)
 	}
 }

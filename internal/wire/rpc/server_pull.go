@@ -200,7 +200,7 @@ func (c *serverConn) dropStalledOverflow() {
 	t.mu.Lock()
 	defer t.unlock()
 	if t.overflowsLocked() {
-		for _, s := range t.streams {
+		for s := range t.streams.all() {
 			switch {
 			case s.pull == nil || s.unsentBytes == 0:
 			case s.unsentBytes == s.pull.lastUnsentBytes:

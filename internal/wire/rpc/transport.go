@@ -76,7 +76,7 @@ type transport struct {
 
 	mu      sync.Mutex // released with unlock, never directly
 	err     error      // once set, there are no streams and no new frames
-	streams map[uint32]*stream
+	streams streamTable
 	// lastStreamID is the highest that the client has opened.
 	lastStreamID uint32
 	// lastAcceptedID is the highest that this end has acted on; 0 in a client.
@@ -125,7 +125,7 @@ func (t *transport) init(conn, socket net.Conn, end side, maxMessageBytes int) {
 	t.quick, _ = socket.(*quick.Socket)
 	t.maxMessageBytes = maxMessageBytes
 	t.startWriter = t.write
-	t.streams = map[uint32]*stream{}
+	t.streams.others = map[uint32]*stream{}
 	t.outTaken.L = &t.mu
 	t.encoder, t.tableVersion = hpack.NewEncoder((*headerWriter)(t)), 1
 	t.in.decoder = hpack.NewDecoder(headerTableBytes, t.in.headers.set)
@@ -150,7 +150,7 @@ func (t *transport) unlock() {
 	if start {
 		t.writing = true
 	}
-	if t.draining && !t.closing && !pending && !t.writing && len(t.streams) == 0 {
+	if t.draining && !t.closing && !pending && !t.writing && t.streams.count == 0 {
 		t.closing = true
 		time.AfterFunc(farewellTime, func() { t.fail(errDrained) })
 	}
@@ -192,7 +192,7 @@ func (t *transport) fail(err error) {
 		t.wordsFrameLocked(http2.FrameGoAway, 0, t.lastAcceptedID, uint32(violation))
 	}
 	lost := status.New(codes.Unavailable, "connection lost: "+err.Error())
-	for _, s := range t.streams {
+	for s := range t.streams.all() {
 		s.closeLocked(lost)
 	}
 	t.outTaken.Signal()

@@ -1,13 +1,13 @@
 package session
 
 import (
-	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const (
@@ -54,6 +54,15 @@ func FirstPut(r *etcdwire.Request) Put {
 	return Put{}
 }
 
+// Warm prepares for these answers, whose writes have left the cache since they were sent.
+func (w *Writer) Warm(answers []shardapi.WriteAnswer) {
+	for i := range answers {
+		if write := w.find(answers[i].Seq); write != nil {
+			warm.Object(write)
+		}
+	}
+}
+
 // progress is how far a Write has got. Times are on the Writer's clock.
 type progress struct {
 	tie      presence.Tie
@@ -93,10 +102,15 @@ func (w *Write) command(floor uint64) shardapi.Command {
 // Packed is a write's body without its value, and that value packed.
 type Packed struct{ Body, Value []byte }
 
-var packedPool = sync.Pool{New: func() any { return new(Packed) }}
+var packedPool warm.Pool[Packed]
 
 // NewPacked returns buffers to pack into. Submit takes them over.
-func NewPacked() *Packed { return packedPool.Get().(*Packed) }
+func NewPacked() *Packed {
+	p := packedPool.Get()
+	warm.Room(p.Body[:0], len(p.Body))
+	warm.Room(p.Value[:0], len(p.Value))
+	return p
+}
 
 // Recycle gives the buffers back.
 func (p *Packed) Recycle() {

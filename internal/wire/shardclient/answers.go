@@ -5,6 +5,7 @@ import (
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const maxAnswersAtOnce = 512
@@ -36,6 +37,7 @@ func (b *answerBatch) handOver() {
 	c.mu.Lock()
 	now := c.now()
 	b.from.contact.hearAnswer(now)
+	c.writer.Warm(b.answers)
 	for _, answer := range b.answers {
 		c.writer.Answered(b.conn, answer, now)
 	}
@@ -44,6 +46,9 @@ func (b *answerBatch) handOver() {
 	b.ended = c.writer.TakeEnded(b.ended[:0])
 	c.mu.Unlock()
 
+	for _, e := range b.ended {
+		warm.Any(e.Caller)
+	}
 	for _, e := range b.ended {
 		b.replies.Hold(e.Line)
 		e.Caller.Done(e.Reply)

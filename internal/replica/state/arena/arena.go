@@ -13,6 +13,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const (
@@ -104,7 +106,7 @@ func (a *Arena) Alloc(size int) Ref {
 	}
 	r := a.allocIn(c)
 	if slotBytes <= mostRecycledBytes {
-		Prefetch(unsafe.Add(a.At(r), slotBytes), uintptr(slotBytes)) // which is likely to be next
+		warm.Memory(unsafe.Add(a.At(r), slotBytes), uintptr(slotBytes)) // which is likely to be next
 	}
 	c.leastFree = min(c.leastFree, c.touched-c.used)
 	c.unwanted = min(c.unwanted, c.leastFree)

@@ -1,5 +1,7 @@
 package arena
 
+import "example.com/keyspace.git/internal/wire/warm"
+
 // A busy owner frees a scattered block for each that it allocates. Marking a slot free and finding
 // it again are each a wait for main memory, so Recycle hands it straight to the next Alloc.
 const (
@@ -22,7 +24,7 @@ func (a *Arena) Recycle(r Ref, size int) {
 func (a *Arena) takeRecycled(c *class) Ref {
 	n := len(c.recycled)
 	if n > fetchSlotsAhead {
-		Prefetch(a.At(c.recycled[n-1-fetchSlotsAhead]), uintptr(c.slotBytes))
+		warm.Memory(a.At(c.recycled[n-1-fetchSlotsAhead]), uintptr(c.slotBytes))
 	}
 	r := c.recycled[n-1]
 	c.recycled = c.recycled[:n-1]

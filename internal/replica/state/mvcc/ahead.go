@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // Finding one key among millions is a chain of ten or so reads from main memory, each of which
@@ -16,15 +17,15 @@ const AheadKeys = 32
 // Fetch starts to bring a slice into the cache.
 func Fetch[T any](items []T) {
 	if len(items) > 0 {
-		arena.Prefetch(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
+		warm.Memory(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
 	}
 }
 
-func fetch[T any](p *T) { arena.Prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func fetch[T any](p *T) { warm.Memory(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // fetchPart is fetch for what is at an offset from p. To take a field's address, Go would read *p to check for nil, and wait.
 func fetchPart[T any](p *T, offset, bytes uintptr) {
-	arena.Prefetch(unsafe.Add(unsafe.Pointer(p), offset), bytes)
+	warm.Memory(unsafe.Add(unsafe.Pointer(p), offset), bytes)
 }
 
 func (vs *versions) fetchHeader(ref arena.Ref) { fetch((*Version)(vs.At(ref))) }
@@ -32,7 +33,7 @@ func (vs *versions) fetchHeader(ref arena.Ref) { fetch((*Version)(vs.At(ref))) }
 // fetch fetches a version's header and a key of the usual length.
 func (vs *versions) fetch(ref arena.Ref) {
 	const usualKeyBytes = 72
-	arena.Prefetch(vs.At(ref), uintptr(headerBytes+leaseBytes+usualKeyBytes))
+	warm.Memory(vs.At(ref), uintptr(headerBytes+leaseBytes+usualKeyBytes))
 }
 
 // fetchSlots fetches what a search or a removal reads, but for the last two forks, which begin another cache line.
