@@ -57,7 +57,7 @@ var mayImport = map[string]string{
 	"wal":        "disk version",
 	"consensus":  "shardapi wal",
 	"state":      "etcdwire warm",
-	"replica":    "proposer relay rounds shardclient state threads topology traffic",
+	"replica":    "proposer quota relay rounds shardclient state threads topology",
 	"proposer":   "consensus link topology",
 	"relay":      "",
 	"stripes":    "rounds shardclient",
@@ -85,7 +85,7 @@ var mayImport = map[string]string{
 	"backup":      "repair",
 	"archive":     "backup",
 	"migrate":     "adminapi livecopy",
-	"tenants":     "adminapi purge",
+	"tenants":     "adminapi purge traffic",
 	"drill":       "host purge rpc",
 	"kubelets":    "drill",
 
