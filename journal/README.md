@@ -119,6 +119,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [supervising-processes](supervising-processes.md): A supervisor looks after processes that anyone may start.
 - [stable-placement](stable-placement.md): Placement is computed, and stays put.
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
+- [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
+- [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.
 - [members-that-are-never-reused](members-that-are-never-reused.md): A move adds a new member before it removes the old one.
 - [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.
 - [a-change-says-what-it-will-do](a-change-says-what-it-will-do.md): No change causes an outage unawares.

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +51,13 @@ func replaceMachineCommand() *cobra.Command {
 		})
 }
 
+func cancelCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "cancel", Short: "End the apply or restart that the cluster is carrying out", Args: cobra.NoArgs}
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
+		return change.Cancel(cmd.Context(), client, cmd.OutOrStdout())
+	})
+}
+
 // changeCommand returns a command that edits the cluster file and applies it.
 func changeCommand(use, short string, arguments int, edits func(ctx context.Context, client *adminapi.Client, args []string) ([]topology.Edit, error)) *cobra.Command {
 	var config, cert, key string
@@ -56,7 +65,7 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 	cmd := &cobra.Command{
 		Use:   use + " --config FILE",
 		Short: short,
-		Long:  short + ".\nIt updates the cluster file, and is safe to interrupt and repeat.",
+		Long:  short + ".\nIt updates the cluster file. If you interrupt it, the cluster goes on with the change.",
 		Args:  exactArgs(arguments),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := adminapi.OpenFile(config, cert, key)
@@ -72,6 +81,7 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 				return err
 			}
 			text, err := os.ReadFile(config)
+			saved := text
 			if err == nil && edits != nil {
 				text, err = topology.Plan(text, edits...)
 			}
@@ -87,8 +97,15 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 				if err != nil {
 					return err
 				}
-				return replaceFile(config, stamped)
+				if now, _ := os.ReadFile(config); !bytes.Equal(now, saved) {
+					return fmt.Errorf("%s was edited while the command ran", config)
+				}
+				if err = replaceFile(config, stamped); err == nil {
+					saved = stamped
+				}
+				return err
 			}
+			o.Command = strings.Join(append([]string{cmd.Name()}, args...), " ")
 			o.OnlyMoves = cmd.Name() != "apply" // which can have edits too
 			return change.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"errors"
 	"net"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host"
 )
@@ -13,6 +15,8 @@ import (
 func hostCommand() *cobra.Command {
 	var o host.MachineOptions
 	var probes string
+	var joins bool
+	var self topology.NewMachine
 	cmd := &cobra.Command{
 		Use:    "host --config FILE",
 		Short:  "Run one machine's part of a cluster, until interrupted",
@@ -21,6 +25,11 @@ func hostCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			o.Output = cmd.ErrOrStderr()
 			o.Init = o.Init || host.MarkedForInit(o.Dir)
+			if self.Name = o.Machine; joins {
+				o.Join = &self
+			} else if self.Address+self.Zone+self.Runs != "" {
+				return errors.New("--address, --zone and --runs describe a machine for --join. Any other takes them from the cluster file")
+			}
 			var listener net.Listener
 			if probes != "" {
 				if listener, err = host.ListenForProbes(cmd.Context(), probes); err != nil {
@@ -52,10 +61,16 @@ func hostCommand() *cobra.Command {
 	flags.BoolVar(&o.Insecure, "insecure", false, "listen beyond loopback without TLS, open to anyone who can connect")
 	flags.StringVar(&probes, "probes", "", "a loopback `ADDRESS` at which to answer /livez and /readyz with no certificate")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
+	flags.BoolVar(&joins, "join", false, "add this machine to the running cluster, unless that has it. The file need not list it")
+	flags.StringVar(&self.Address, "address", "", "with --join, this machine's host name or IP address (default: its name)")
+	flags.StringVar(&self.Zone, "zone", "", "with --join, this machine's zone")
+	flags.StringVar(&self.Runs, "runs", "", "with --join, what this machine may run: replicas, routers or nothing (default: both)")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	addRestoreFlags(cmd, func(dir string, empty []string) {
-		o.Found, o.Layout, o.Removals = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Layout(dir), backup.Removals(dir)
+		o.Found, o.Layout, o.Removed = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Layout(dir), backup.Removals(dir)
 		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)
 	})
+	cmd.MarkFlagsMutuallyExclusive("join", "init")
+	cmd.MarkFlagsMutuallyExclusive("join", "restore")
 	return cmd
 }

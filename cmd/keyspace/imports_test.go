@@ -73,9 +73,13 @@ var mayImport = map[string]string{
 	"pulse":       "pause",
 	"share":       "replica",
 	"adminserver": "build",
-	"adminapi":    "build share",
+	"adminapi":    "build catalog share",
+	"catalog":     "access quota",
+	"controller":  "catalog topology",
+	"clerk":       "adminapi adminserver controller",
 	"statustable": "adminapi",
-	"host":        "adminapi adminserver gctune pulse",
+	"host":        "clerk gctune pulse tenure",
+	"tenure":      "pause topology",
 	"kubeflags":   "topology",
 	"livecopy":    "leaseparts stripes",
 	"purge":       "shardapi",
@@ -112,7 +116,7 @@ var mayImport = map[string]string{
 }
 
 // replayable packages take time and I/O as inputs, so that a seed replays them.
-var replayable = []string{"admission", "consensus", "proposer", "relay", "session", "state"}
+var replayable = []string{"admission", "catalog", "consensus", "controller", "proposer", "relay", "session", "state"}
 
 func allowed(from, to string) bool {
 	return from == to || slices.ContainsFunc(strings.Fields(mayImport[from]), func(next string) bool { return allowed(next, to) })

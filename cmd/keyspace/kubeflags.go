@@ -22,7 +22,7 @@ func kubeFlagsCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
 	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine")
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
 			return fmt.Errorf("the cluster has no machine named %q", machine)
 		}

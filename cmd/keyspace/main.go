@@ -59,7 +59,7 @@ func rootCommand() *cobra.Command {
 		topCommand(),
 		capCommand(),
 		purgeCommand(),
-		applyCommand(),
+		applyCommand(), cancelCommand(),
 		moveReplicaCommand(),
 		drainCommand(),
 		replaceMachineCommand(),

@@ -57,9 +57,11 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")
 	cmd.MarkFlagsOneRequired(direction)
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
-	moveCluster := onCluster(cmd, func(client *adminapi.Client, _ []string) error {
-		o.Cluster, o.Trust, o.Admin, o.Progress = client.Cluster, client.Trust, client, cmd.ErrOrStderr()
-		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return move(ctx, *o) })
+	moveCluster := onFile(cmd, func(client *adminapi.Client, _ []string) error {
+		return onAllShards(cmd, client, func(ctx context.Context, client *adminapi.Client) error {
+			o.Cluster, o.Trust, o.Admin, o.Progress = client.Cluster, client.Trust, client, cmd.ErrOrStderr()
+			return move(ctx, *o)
+		})
 	}).RunE
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) { // the process that stands by reads none of the cluster's files
 		o.Etcds.Overrides = map[string][]string{}
@@ -83,17 +85,21 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	return cmd
 }
 
-// onAllShards calls do while no other command changes the cluster, if the client's file has all its shards.
-func onAllShards(ctx context.Context, client *adminapi.Client, do func(context.Context) error) error {
-	lock, err := client.Lock(ctx, client.Cluster, client.Cluster.Machines)
+// onAllShards calls do while no other command changes the cluster, unless a split is unfinished.
+func onAllShards(cmd *cobra.Command, client *adminapi.Client, do func(context.Context, *adminapi.Client) error) error {
+	ctx := cmd.Context()
+	hold, err := client.Catalog().Hold(ctx, cmd.Name())
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer hold.Close()
+	if client, err = client.Current(ctx); err != nil {
+		return err
+	}
 	if err := client.CheckShards(ctx); err != nil {
 		return err
 	}
-	return do(lock.Guard(ctx))
+	return do(hold.Guard(ctx), client)
 }
 
 func reopenCommand() *cobra.Command {
@@ -105,8 +111,8 @@ func reopenCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	acceptDataLoss := cmd.Flags().Bool("accept-data-loss", false, "open shards that an import has not finished loading, with the keys that they have")
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
-		return onAllShards(cmd.Context(), client, func(ctx context.Context) error {
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
+		return onAllShards(cmd, client, func(ctx context.Context, client *adminapi.Client) error {
 			return migrate.Reopen(ctx, client.Cluster, client.Trust, *acceptDataLoss)
 		})
 	})

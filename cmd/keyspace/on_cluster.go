@@ -11,8 +11,19 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-// onCluster gives cmd the flags that find a running cluster, and has it call run with a client of that.
+// onCluster gives cmd the flags that find a running cluster, and has it call run with a client that goes by that cluster's catalog.
 func onCluster(cmd *cobra.Command, run func(client *adminapi.Client, args []string) error) *cobra.Command {
+	return onFile(cmd, func(client *adminapi.Client, args []string) error {
+		current, err := client.Current(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return run(current, args)
+	})
+}
+
+// onFile is onCluster with a client that goes by the file or directory which the flags name.
+func onFile(cmd *cobra.Command, run func(client *adminapi.Client, args []string) error) *cobra.Command {
 	cluster := addClusterFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		client, err := cluster.open()

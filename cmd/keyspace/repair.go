@@ -42,20 +42,27 @@ func vouchCommand() *cobra.Command {
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover --shard NAME",
-		Short: "Restart a shard that is down from the best log that is left, which may lose writes",
+		Use:   "recover (--shard NAME | --catalog)",
+		Short: "Restart a shard or the catalog from the best copy that is left, which may lose writes",
 		Args:  cobra.NoArgs,
 	}
 	name := cmd.Flags().String("shard", "", "the shard")
 	from := cmd.Flags().String("from", "", "the replica whose log to keep (default: the most current)")
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead; without this, only say what would be done")
-	cobra.CheckErr(cmd.MarkFlagRequired("shard"))
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
-		shards, err := namedShards(client.Cluster, []string{*name})
+	catalog := cmd.Flags().Bool("catalog", false, "recover the catalog, which has the cluster's file and caps and no keys")
+	cmd.MarkFlagsOneRequired("shard", "catalog")
+	cmd.MarkFlagsMutuallyExclusive("catalog", "shard")
+	cmd.MarkFlagsMutuallyExclusive("catalog", "from")
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
+		if *catalog {
+			return repair.RecoverCatalog(cmd.Context(), client, *acceptLoss, cmd.OutOrStdout())
+		}
+		client, err := client.Current(cmd.Context())
 		if err != nil {
 			return err
 		}
-		if err := client.CheckPlaces(cmd.Context(), replicasOf([]string{shards[0].Served().Name})); err != nil {
+		shards, err := namedShards(client.Cluster, []string{*name})
+		if err != nil {
 			return err
 		}
 		restart := repair.Recover
@@ -64,6 +71,11 @@ func recoverCommand() *cobra.Command {
 		}
 		if err := restart(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout()); err != nil || !*acceptLoss {
 			return err
+		}
+		if repair.IsCatalogLost(cmd.Context(), client) { // with the same disks
+			if err := repair.RecoverCatalog(cmd.Context(), client, true, cmd.OutOrStdout()); err != nil {
+				return err
+			}
 		}
 		return openRecovered(cmd, client, shards[0])
 	})
@@ -94,9 +106,6 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := client.CheckPlaces(cmd.Context(), replicasOf(args)); err != nil {
-			return err
-		}
 		if *trusted == "" {
 			return repair.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
 		}
@@ -106,13 +115,6 @@ func checkCommand() *cobra.Command {
 		}
 		return repair.Trust(cmd.Context(), client, r, cmd.OutOrStdout())
 	})
-}
-
-// replicasOf picks the replicas of the shards with those names, as namedShards takes them.
-func replicasOf(names []string) func(topology.Process) bool {
-	return func(p topology.Process) bool {
-		return p.Shard != nil && (len(names) == 0 || slices.Contains(names, p.Shard.Name) || slices.Contains(names, p.Shard.Served().Name))
-	}
 }
 
 // namedShards returns the shards with those names, or all of them for none.

@@ -17,7 +17,7 @@ func restartCommand() *cobra.Command {
 	var o change.RestartOptions
 	cmd.Flags().BoolVar(&o.All, "all", false, "restart those that are up to date too")
 	cmd.Flags().BoolVar(&o.Together, "together", false, "upgrade from a build of protocol 8, whose processes must all restart at once; shards pause")
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		return change.Restart(cmd.Context(), client, o, cmd.OutOrStdout())
 	})
 }
@@ -28,7 +28,7 @@ func finalizeCommand() *cobra.Command {
 		Short: "End an upgrade: put the new cluster version in force, after which the old build cannot run",
 		Args:  cobra.NoArgs,
 	}
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		return change.Finalize(cmd.Context(), client, cmd.OutOrStdout())
 	})
 }

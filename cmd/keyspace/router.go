@@ -14,7 +14,7 @@ func runRouter(ctx context.Context, p host.Process) error {
 		return err
 	}
 	return router.Run(ctx, router.Options{
-		Cluster: p.Cluster, ID: p.ID, Caller: p.Caller, RunDir: p.RunDir, MemoryBytes: memory,
+		Cluster: p.Cluster, ID: p.ID, Tenure: p.Tenure, RunDir: p.RunDir, MemoryBytes: memory,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics, Latest: p.Latest, Pulse: p.Pulse,
 	})
 }

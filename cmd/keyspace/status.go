@@ -17,7 +17,7 @@ func statusCommand() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print everything as JSON")
 	all := cmd.Flags().Bool("all", false, "leave nothing out of a large cluster's table")
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
+	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		status := client.DescribeSettled(cmd.Context())
 		if !*asJSON {
 			return statustable.Write(cmd.OutOrStdout(), status, *all)

@@ -199,14 +199,10 @@ func TestAnInterruptedChangeGoesOn(t *testing.T) {
 	f, client := startFleet(t)
 	finish := counters(t, client)
 	f.add("d")
-	generation := func(name string) int {
-		c, err := topology.Load(filepath.Join(f.Dir, name, "cluster.yaml"))
-		check(t, err)
-		return c.Generation
-	}
+	fileOn := func(name string) string { return read(t, filepath.Join(f.Dir, name, "cluster.yaml")) }
 	// Each run is killed as soon as one machine has taken a file: before the others have, or soon after.
 	for _, first := range []string{"b", "a", "d", "a", "c"} {
-		before, ended := generation(first), make(chan struct{})
+		before, ended := fileOn(first), make(chan struct{})
 		command := f.Spawn(f.Executable, "drain", "a", "--config", f.ConfigFile)
 		go func() {
 			_ = command.Wait() // killed or done
@@ -217,7 +213,7 @@ func TestAnInterruptedChangeGoesOn(t *testing.T) {
 			case <-ended:
 				return true
 			default:
-				return generation(first) > before
+				return fileOn(first) != before
 			}
 		})
 		command.Signal(syscall.SIGKILL)

@@ -1,8 +1,6 @@
 package operate
 
 import (
-	"encoding/json"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,12 +35,11 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 			early := []string{"a", "b", "c"}
 			f, first, saved := restoredOn(t, early...)
 			write(t, f.ConfigFile, read(t, first)+hiding)
-			f.push(f.file(), early...) // as far as `apply` gets while it waits for d's shard
+			f.push(f.file())
 			if others == "stopped" {
 				f.stopEach(early)
 			}
-			manifest := filepath.Join(saved, "manifest.json") // edited in place of the clock
-			write(t, manifest, strings.ReplaceAll(read(t, manifest), `"epoch": 0`, `"epoch": 4000000000`))
+			advanceClock(t, saved)
 			f.start("d", "--config", first, "--restore", saved)
 			client := f.Dial(nil, routerOn(f.file(), "d"))
 			if others == "stopped" {
@@ -70,50 +67,25 @@ func restoredOn(t *testing.T, names ...string) (f *fleet, first, saved string) {
 	return f, first, saved
 }
 
-// waitAwaiting waits until a restored machine has heard all the others but some.
-func (f *fleet) waitAwaiting(name string, others ...string) {
-	f.t.Helper()
-	f.waitUntil(name+" to hear the restored machines", func() bool {
-		var saved struct{ Restoring struct{ Awaited []string } }
-		check(f.t, json.Unmarshal([]byte(read(f.t, filepath.Join(f.Dir, name, "host.json"))), &saved))
-		return slices.Equal(saved.Restoring.Awaited, others)
-	})
-}
-
 func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
 	t.Parallel()
 	others := []string{"a", "b", "c"}
 	f, first, saved := restoredOn(t, "a", "b", "c", "d")
 	f.waitReady()
-	for _, name := range others {
-		f.waitAwaiting(name)
-	}
 	write(t, f.ConfigFile, read(t, first)+hiding)
 	f.change("apply")
-	f.wipe("d")
-	refused(t, f.Cluster, "restore this machine with its current file", f.args("d", "--config", first, "--restore", saved)...)
-	f.start("d", "--restore", saved)
-	f.waitReady()
-	f.change("apply")
-	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
-
-	f.wipe("d")
-	f.stopEach(others)
-	f.start("d", "--config", first, "--restore", saved)
-	f.startEach(others)
-	f.waitReady()
-	var broken error
-	if !isDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a") {
-		broken = errors.New("d grants what the cluster denies")
-		refused(t, f.Cluster, "move their directories aside, and restore them with that file", "apply", "--config", f.ConfigFile)
+	for _, away := range [][]string{nil, others} {
+		f.wipe("d")
+		f.stopEach(away)
+		f.start("d", "--config", first, "--restore", saved)
+		if away != nil {
+			f.expectNeverStarts(routerOn(f.file(), "d"))
+		}
+		f.startEach(away)
+		expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
+		f.waitReady()
+		f.change("apply")
 	}
-	knownbug.MayShow(t, "a machine that is restored again while the others are away keeps the first file", broken)
-
-	f.wipe("d")
-	f.start("d", "--restore", saved)
-	f.waitReady()
-	f.change("apply")
-	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
 }
 
 func TestAMachineIsRestoredAfterASplit(t *testing.T) {
@@ -211,36 +183,39 @@ func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f, first, saved := restoredOn(t, "a", "b", "c")
-			f.waitAwaiting("c", "d")
 			write(t, f.ConfigFile, read(t, first)+hiding)
-			f.push(f.file(), "a", "b", "c")
+			f.push(f.file())
+			f.waitUntil("c to have the denial", func() bool { return f.fileOn("c").Generation == 1 })
 			f.stop("c")
 			f.wipe("a", "b")
+			write(t, f.ConfigFile, read(t, first))
+			advanceClock(t, saved)
 			for _, name := range c.restored {
-				f.start(name, "--config", first, "--restore", saved)
-			}
-			if c.away != nil {
-				f.waitAwaiting("d", "c")
+				f.start(name, "--restore", saved)
 			}
 			f.stopEach(c.away)
-			f.start("c", "--config", first)
-			f.waitAwaiting("c")
-			if len(c.restored) == 1 { // which is all that a late restore would show too
-				var broken error
-				for began := time.Now(); broken == nil && time.Since(began) < twoRoundsOfAsking; time.Sleep(20 * time.Millisecond) {
-					if strings.Contains(read(t, filepath.Join(f.Dir, "d", "cluster.yaml")), "/secret/") {
-						broken = errors.New("d has a denial of the first restore")
-					}
-				}
-				knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
-				return
+			f.start("c")
+			time.Sleep(twoRoundsOfAsking)
+			f.expectFirstGeneration("d")
+			f.startEach(c.away)
+			if len(c.restored) == 1 {
+				f.stop("c")
+				f.start("a", "--restore", saved)
+				f.start("b", "--restore", saved)
+				f.start("c")
 			}
-			for _, name := range c.away {
-				f.start(name, "--config", first)
-			}
-			refused(t, f.Cluster, "the file of c, generation 1, is from before a restore", "apply", "--dry-run", "--config", first)
+			f.waitUntil("c to follow the second restore", func() bool { return f.fileOn("c").Generation == 0 })
+			f.waitReady()
+			f.change("apply")
+			expectDenied(t, f.Dial(nil, routerOn(f.file(), "c")), "/secret/a", false)
 		})
 	}
+}
+
+// advanceClock has the next restore begin in a much later epoch.
+func advanceClock(t *testing.T, backup string) {
+	manifest := filepath.Join(backup, "manifest.json")
+	write(t, manifest, strings.ReplaceAll(read(t, manifest), `"epoch": 0`, `"epoch": 4000000000`))
 }
 
 func routerOn(c *topology.Cluster, machine string) (address string) {
@@ -290,7 +265,9 @@ func TestAnUpgradeTakesNoRecoveryForARestore(t *testing.T) {
 			}
 			client := f.Dial(nil, f.waitReady().Endpoints...)
 			put(t, client, "key", "saved")
-			f.push(f.edited(topology.MoveReplica("default-1", "d")), "a")
+			moved, err := f.edited(topology.MoveReplica("default-1", "d")).WithGeneration(1).Encode()
+			check(t, err)
+			check(t, f.admin().Post(t.Context(), f.file().Machine("a").AdminAddress, "/cluster", map[string]string{"text": string(moved)}, nil))
 			f.waitUntil("default to commit", func() bool { return harness.Shard(f.statusOn("b"), "default").Committing })
 
 			f.install(this, all...)
@@ -318,7 +295,8 @@ func TestAnUpgradedMachineWhoseShardWasRecoveredLearnsWhatItMissed(t *testing.T)
 	f.stop("d")
 	f.asAnEarlierRelease(filepath.Join(f.Dir, "d"))
 	first := read(t, f.ConfigFile)
-	f.push(f.file(), "a", "b", "c")
+	f.edit("machines:\n", hiding+"machines:\n")
+	f.push(f.file())
 	f.startFrom(first, "d")
 	f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation == 1 })
 	f.waitReady()

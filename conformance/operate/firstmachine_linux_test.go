@@ -33,7 +33,7 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 				f.change("move-replica", "default-1", "d")
 			case "dropped copy", "unsupervised copy":
 				if how == "unsupervised copy" { // and an earlier release grew the shard
-					f.forgetHeritage([]string{"a", "b", "c"})
+					f.forgetCatalog([]string{"a", "b", "c"})
 					f.waitReady()
 				}
 				f.add("d")

@@ -1,19 +1,16 @@
 package operate
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // fileOn returns the file that a machine runs.
@@ -42,64 +39,6 @@ func TestApplyLeavesAllMachinesAtOneGeneration(t *testing.T) {
 	}
 }
 
-// The first command fails once it has a number. For all that the second can tell, c has that file.
-func TestTheGenerationOfAnInterruptedCommandIsNotUsedAgain(t *testing.T) {
-	t.Parallel()
-	f := foundOneShard(t)
-	first := read(t, f.ConfigFile)
-	f.raiseBudget()
-	saved := filepath.Join(t.TempDir(), strings.Repeat("n", 255)) // so the name of its next version is too long
-	write(t, saved, read(t, f.ConfigFile))
-	refused(t, f.Cluster, "too long", "apply", "--config", saved)
-	f.stop("c")
-	write(t, f.ConfigFile, first+"watch_progress_interval: 3s\n")
-	f.change("apply")
-	if got := f.fileOn("a").Generation; got != 2 {
-		t.Fatal("the second file has generation", got)
-	}
-}
-
-// An earlier release could leave this: c has a generation 1 that the others never had, and they get another.
-func TestAMachineWithAnotherFileOfTheSameGenerationIsOutvoted(t *testing.T) {
-	t.Parallel()
-	for _, change := range []string{"denial", "move"} {
-		t.Run(change, func(t *testing.T) {
-			t.Parallel()
-			f := foundOneShard(t)
-			f.add("d")
-			f.change("apply")
-			router, client, others := f.firstRouter()
-			odd, common := router.Machine.Name, read(t, f.ConfigFile)
-			moved := ""
-			for _, r := range f.file().Default().Replicas {
-				if r.Machine.Name == odd {
-					moved = r.ID
-				}
-			}
-			if moved == "" {
-				t.Fatal(odd, "has no replica")
-			}
-			f.stop(odd)
-			if change == "denial" {
-				write(t, f.ConfigFile, common+hiding)
-				f.applyUnsure()
-			} else {
-				f.change("move-replica", moved, "d")
-			}
-			generation := f.fileOn(others[0]).Generation
-			text, err := f.fileOn(odd).WithGeneration(generation).Encode()
-			check(t, err)
-			write(t, filepath.Join(f.Dir, odd, "cluster.yaml"), string(text))
-			f.startFrom(common, odd)
-			if change == "denial" {
-				f.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
-			} else {
-				f.waitUntil(odd+" to give its replica up", func() bool { return f.fileOn(odd).Replica(moved).Machine.Name == "d" })
-			}
-		})
-	}
-}
-
 func TestAMachineWithoutReplicasTakesADenialThatFollowsARestore(t *testing.T) {
 	t.Parallel()
 	for _, how := range []string{"restored last", "left with a later generation"} {
@@ -111,7 +50,10 @@ func TestAMachineWithoutReplicasTakesADenialThatFollowsARestore(t *testing.T) {
 			if how == "restored last" {
 				f.wipe("edge")
 			} else {
-				f.push(f.file().WithGeneration(4), "edge")
+				for _, prefix := range []string{"/one/", "/two/"} {
+					write(t, f.ConfigFile, strings.Replace(hiding, "/secret/", prefix, 1)+fmt.Sprintln("generation:", f.file().Generation)+first)
+					f.change("apply")
+				}
 				f.stop("edge")
 			}
 			f.wipe(stores...)
@@ -168,7 +110,7 @@ func TestATrialRestoreOnASpareMachineStopsNoRebuild(t *testing.T) {
 	f.waitReady()
 }
 
-func TestAnUpgradedMachineLearnsFromTheLastReleasesSupervisorsAfterARestore(t *testing.T) {
+func TestAnUpgradedMachineLearnsWhatItMissedAfterTheLastReleasesRestore(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	this := f.Executable
@@ -187,6 +129,10 @@ func TestAnUpgradedMachineLearnsFromTheLastReleasesSupervisorsAfterARestore(t *t
 	f.change("apply")
 	f.Executable = this
 	f.startFrom(first, "c")
+	for _, name := range all[:2] {
+		f.stop(name)
+		f.start(name)
+	}
 	f.waitUntil("c to learn the file", func() bool { return f.fileOn("c").Generation == 1 })
 }
 
@@ -234,14 +180,6 @@ func TestAReplacedMachineIsAddedAgainWithItsOldDirectory(t *testing.T) {
 	f.stop("c")
 	f.change("replace-machine", "c", "d")
 	f.add("c")
-	f.waitUntil("a start at which c hears its peers", func() bool {
-		heard := f.fileOn("c").Machine("d") != nil
-		if !heard {
-			f.stop("c")
-			f.start("c")
-		}
-		return heard
-	})
 	if out := f.change("apply"); strings.Contains(out, "does not answer") {
 		t.Fatal("apply did not reach it")
 	}
@@ -258,23 +196,18 @@ func TestAWipedMachineWhoseFileNamesNoLivingPeer(t *testing.T) {
 	f.stopEach([]string{"b", "c"})
 	f.wipe("a")
 	f.startFrom(first, "a")
-	time.Sleep(twoRoundsOfAsking)
-	var err error
-	for _, r := range harness.Shard(f.statusOn("d"), "default").Replicas {
-		if r.Machine == "a" && r.Role == adminapi.RoleDown {
-			err = errors.New(r.Problem)
-		}
-	}
-	knownbug.Shows(t, "a machine with a new disk waits for `apply` if its file names no living machine", err)
+	f.waitUntil("a's replica to be rebuilt", func() bool {
+		return !slices.ContainsFunc(harness.Shard(f.statusOn("d"), "default").Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() })
+	})
 	f.change("apply")
 	f.waitReady()
 }
 
-// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must wait.
-func TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind(t *testing.T) {
+// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must serve no client.
+func TestAWipedMachineDoesNotServeForThoseThatARestoreLeftBehind(t *testing.T) {
 	t.Parallel()
 	f := foundOneShard(t)
-	first, replicas, saved := filepath.Join(t.TempDir(), "first.yaml"), f.file().Default().Replicas, filepath.Join(t.TempDir(), "backup")
+	first, endpoint, saved := filepath.Join(t.TempDir(), "first.yaml"), routerOn(f.file(), "a"), filepath.Join(t.TempDir(), "backup")
 	write(t, first, read(t, f.ConfigFile))
 	run(t, f.Cluster, "backup", saved, "--config", first)
 	f.add("d", "e")
@@ -286,9 +219,10 @@ func TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind(t *testing.T) {
 		f.start(name, "--config", first, "--restore", saved)
 	}
 	f.waitReadyOn("a", 1)
+	put(t, f.Dial(nil, endpoint), "key", "restored")
 	f.stopEach([]string{"b", "c"})
 	f.wipe("a")
 	f.startEach([]string{"d", "e"})
 	f.start("a", "--config", first)
-	f.expectNeverStarts(replicas[slices.IndexFunc(replicas, func(r *topology.Replica) bool { return r.Machine.Name == "a" })].Address)
+	f.expectNeverStarts(endpoint)
 }

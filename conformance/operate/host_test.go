@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,12 +55,16 @@ func (f *fleet) start(name string, more ...string) {
 	})
 	f.waitUntil(name+" to start", func() bool {
 		cluster, err := topology.Load(filepath.Join(f.Dir, name, "cluster.yaml"))
-		if err != nil || cluster.Machine(name) == nil { // it is being renamed
-			return false
-		}
-		conn, err := net.Dial("tcp", cluster.Machine(name).AdminAddress)
-		return err == nil && conn.Close() == nil
+		own, _ := topology.Load(f.ConfigFile) // which may give it a new address
+		return err == nil && slices.ContainsFunc([]*topology.Cluster{cluster, own}, func(c *topology.Cluster) bool {
+			return c != nil && c.Machine(name) != nil && listening(c.Machine(name).AdminAddress)
+		})
 	})
+}
+
+func listening(address string) bool {
+	conn, err := net.Dial("tcp", address)
+	return err == nil && conn.Close() == nil
 }
 
 func (f *fleet) stop(name string) {
@@ -106,9 +111,10 @@ func TestMachines(t *testing.T) {
 	put(t, client, key+"2", "2")
 	expect(t, client, key, "1")
 
-	// A new machine takes over from a at the same address, by an edit of the file alone.
+	// A new machine takes over from a at the same address.
 	write(t, f.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:", "host/a", "host/d").Replace(read(t, f.ConfigFile)))
 	f.start("d")
+	f.change("apply")
 	f.waitReady()
 	f.stop("b")
 	f.start("b")

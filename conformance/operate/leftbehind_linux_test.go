@@ -3,12 +3,14 @@ package operate
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 )
 
@@ -48,7 +50,7 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 			client := f.Dial(nil, f.file().Endpoints(nil)...)
 			put(t, client, "key", "restored")
 			if earlier {
-				f.forgetHeritage(stores)
+				f.forgetCatalog(stores)
 			}
 
 			f.startFrom(abandoned, "b")
@@ -70,7 +72,9 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 				expect(t, client, "key", "restored")
 			}
 			if strings.Contains(how, "named") {
-				refused(t, f.Cluster, "from before a restore", "split", "/other/", "other", "--dir", filepath.Join(f.Dir, "a"))
+				old, err := topology.Parse([]byte(abandoned))
+				check(t, err)
+				f.waitUntil("the routers that were left behind to stop", func() bool { return !listening(routerOn(old, "b")) && !listening(routerOn(old, "c")) })
 			}
 		})
 	}
@@ -170,8 +174,8 @@ func placesOn(file, how string) (places string) {
 	return places
 }
 
-// forgetHeritage restarts machines as if an earlier release had left their directories.
-func (f *fleet) forgetHeritage(names []string) {
+// forgetCatalog restarts machines as if an earlier release had left their directories.
+func (f *fleet) forgetCatalog(names []string) {
 	f.stopEach(names)
 	for _, name := range names {
 		f.asAnEarlierRelease(filepath.Join(f.Dir, name))
@@ -179,7 +183,7 @@ func (f *fleet) forgetHeritage(names []string) {
 	f.startEach(names)
 }
 
-// asAnEarlierRelease leaves only what 29af93a kept in a directory's host.json.
+// asAnEarlierRelease leaves only what 29af93a kept in a directory.
 func (f *fleet) asAnEarlierRelease(dir string) {
 	var kept struct {
 		Executable string   `json:"executable"`
@@ -190,6 +194,7 @@ func (f *fleet) asAnEarlierRelease(dir string) {
 	text, err := json.Marshal(kept)
 	check(f.t, err)
 	write(f.t, saved, string(text))
+	check(f.t, os.Remove(filepath.Join(dir, "catalog.json")))
 }
 
 func (f *fleet) stopEach(names []string) {

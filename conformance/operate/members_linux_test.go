@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -54,11 +53,6 @@ func (f *fleet) startFrom(text, name string) {
 	own := filepath.Join(f.t.TempDir(), "own.yaml")
 	write(f.t, own, text)
 	f.start(name, "--config", own)
-}
-
-func listening(address string) bool {
-	conn, err := net.Dial("tcp", address)
-	return err == nil && conn.Close() == nil
 }
 
 func (f *fleet) expectNeverStarts(address string) {
@@ -113,7 +107,7 @@ func TestNewMachinesDoNotOutvoteTheCluster(t *testing.T) {
 	expect(t, client, "key", "saved")
 }
 
-// One peer takes an edit that gives a's name to another box. The other is away, and would still talk to the first.
+// One peer has an edit that gives a's name to another box. The other is away, and would still talk to the first.
 func TestANameGivenToAnotherBoxWaitsForEveryPeer(t *testing.T) {
 	t.Parallel()
 	for _, directory := range []string{"empty", "copy"} {
@@ -137,8 +131,10 @@ func TestANameGivenToAnotherBoxWaitsForEveryPeer(t *testing.T) {
 			f.expectNeverStarts(moved)
 			f.startFrom(first, "c")
 			f.expectNeverStarts(moved)
-			if problem := harness.Find(f.statusOn("b"), "default-1").Problem; !strings.Contains(problem, "keyspace apply") {
-				t.Errorf("status says %q", problem)
+			var view adminapi.View
+			check(t, f.admin().Get(t.Context(), f.file().Machine("a").AdminAddress, "/catalog", &view))
+			if !strings.Contains(view.Waits, "keyspace apply") {
+				t.Errorf("its supervisor says %q", view.Waits)
 			}
 			f.change("apply")
 			expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
@@ -158,6 +154,7 @@ func TestAClusterIsRenumberedWhileItIsDown(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		f.start(name)
 	}
+	f.change("apply")
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 }
 
@@ -436,6 +433,8 @@ func TestARenamedMachineKeepsItsDirectory(t *testing.T) {
 		check(t, p.Wait())
 		check(t, host.Release(filepath.Join(f.Dir, "x")))
 	}()
+	f.waitUntil("x to start", func() bool { return listening(f.file().Machine("x").AdminAddress) })
+	f.change("apply")
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 }
 

@@ -14,7 +14,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // firstRouter returns a router, a client of it alone, and the machines that it is not on.
@@ -60,7 +59,7 @@ func TestANewDirectoryLiftsNoDenial(t *testing.T) {
 	expectDenied(t, client, "/secret/a", true)
 }
 
-func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
+func TestAMachinesOwnFileLiftsNoDenial(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]string{"with a change": "watch_progress_interval: 3s\n", "with none": ""} {
 		t.Run(name, func(t *testing.T) {
@@ -76,7 +75,9 @@ func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
 			f.start(name, "--config", own)
 			f.waitReady()
 			gate{fleet: f, own: own}.editOwn(hiding, noRules)
-			f.waitUntil("the edit", func() bool { return !isDenied(t, client, "/secret/a") })
+			f.stop(name)
+			f.start(name, "--config", own)
+			expectDenied(t, client, "/secret/a", true)
 
 			f.stop(name)
 			write(t, f.ConfigFile, applied+change)
@@ -158,13 +159,20 @@ func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
 	expect(t, client, "/secret/a", "secret") // so that it has a connection for reads
 	f.change("replace-machine", name, "d", "--force")
 	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
-	refused(t, f.Cluster, "stop that router, and run the command again", "apply", "--config", f.ConfigFile) // it cannot know of every replica
+	f.change("apply")
 	for range 2 {
 		check(t, checkHidden(t, client))
 	}
-	orphan.Signal(syscall.SIGTERM)
-	check(t, orphan.Wait())
-	f.change("apply")
+	f.expectDropped(orphan, router)
+}
+
+// expectDropped waits for a router with no supervisor to end by itself.
+func (f *fleet) expectDropped(orphan *harness.Process, router *topology.Router) {
+	f.t.Helper()
+	err := orphan.Wait()
+	if log := read(f.t, filepath.Join(f.Dir, router.Machine.Name, "logs", router.ID+".log")); !strings.Contains(log, "the cluster no longer has this router") {
+		f.t.Fatalf("the router ended with %v:\n%s", err, log)
+	}
 }
 
 // checkHidden fails if a router answers a read of the denied key within a second.
@@ -178,7 +186,7 @@ func checkHidden(t *testing.T, client *clientv3.Client) error {
 }
 
 // The replica beside the router has no supervisor to bring it the file, so it never hangs up.
-func TestAnApplyOfADenialFailsWhileADroppedRouterHasAReplica(t *testing.T) {
+func TestADroppedRouterReadsNothingFromAReplicaWithoutASupervisor(t *testing.T) {
 	t.Parallel()
 	f := foundOneShard(t)
 	router, client, _ := f.firstRouter()
@@ -198,14 +206,15 @@ func TestAnApplyOfADenialFailsWhileADroppedRouterHasAReplica(t *testing.T) {
 		}
 	}
 	put(t, client, "/secret/a", "secret")
+	expect(t, client, "/secret/a", "secret")
+	f.waitReady()
+	signal(syscall.SIGSTOP) // which no other machine can tell from a stop
 	f.change("replace-machine", name, "d", "--force")
 	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
-	refused(t, f.Cluster, "stop that router, and run the command again", "apply", "--config", f.ConfigFile)
-
-	signal(syscall.SIGSTOP) // which no other machine can tell from a stop
 	f.change("apply")
 	signal(syscall.SIGCONT)
-	knownbug.MayShow(t, "a dropped router that was paused reads from a replica without a supervisor", errors.Join(checkHidden(t, client), checkHidden(t, client)))
+	check(t, errors.Join(checkHidden(t, client), checkHidden(t, client)))
+	f.expectDropped(orphans[len(orphans)-1], router)
 }
 
 func TestAnApplyOfADenialFailsUntilADeadReplicasMachineIsGivenUp(t *testing.T) {
@@ -242,17 +251,6 @@ func TestAnApplyOfAnyDenialNeedsEveryRouter(t *testing.T) {
 	t.Parallel()
 	stores := []string{"a", "b", "c"}
 	for name, lead := range map[string]func(f *fleet){
-		"lifted in saved files": func(f *fleet) {
-			applied := read(f.t, f.ConfigFile)
-			f.edit(hiding, noRules)
-			client := f.Dial(nil, f.file().Routers[3].Ports[0].Address)
-			f.waitUntil("the edit", func() bool { return !isDenied(f.t, client, "/secret/a") })
-			f.stop("d")
-			write(f.t, f.ConfigFile, applied)
-			f.applyUnsure()
-			f.add("e")
-			f.change("replace-machine", "d", "e")
-		},
 		"repeated after a restore": func(f *fleet) {
 			f.stop("d")
 			f.edit("/secret/", "/sec")
@@ -297,7 +295,7 @@ func TestAnApplyOfAnyDenialNeedsEveryRouter(t *testing.T) {
 			f.change("apply")
 			client := f.Dial(nil, f.file().Endpoints(nil)...)
 			expectDenied(t, client, "/secret/a", true)
-			expectDenied(t, client, "/second", name != "lifted in saved files")
+			expectDenied(t, client, "/second", true)
 		})
 	}
 }

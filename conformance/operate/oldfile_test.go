@@ -42,6 +42,11 @@ func (f *fleet) wipe(names ...string) {
 
 func (f *fleet) waitReadyOn(name string, shards int) (status adminapi.Status) {
 	f.t.Helper()
+	defer func() {
+		if f.t.Failed() {
+			f.t.Log(f.Run("status", "--dir", filepath.Join(f.Dir, name)))
+		}
+	}()
 	f.waitUntil(name+" to see every shard ready", func() bool {
 		status = f.statusOn(name)
 		return len(status.Shards) == shards && status.Ready()
@@ -168,8 +173,12 @@ func TestAMachineFromBeforeARestoreDoesNotSpreadItsFile(t *testing.T) {
 	f.start("c")
 	f.stop("b") // at its start it hears of the later file
 	f.start("b")
-	f.waitReadyOn("b", 2)
-	refused(t, f.Cluster, "from before a restore", "split", "/other/", "other", "--dir", onA)
+	f.waitUntil("c to know that it was left behind", func() bool {
+		return strings.Contains(run(t, f.Cluster, "status", "--dir", onA), "a restore has left this machine behind")
+	})
+	if shards := f.statusOn("b").Shards; len(shards) != 2 {
+		t.Fatal("b has the shards", shards)
+	}
 	f.wipe("c")
 	f.start("c")
 	expect(t, f.Dial(nil, f.waitReadyOn("c", 2).Endpoints...), sales+"a", "saved")

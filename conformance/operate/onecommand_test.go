@@ -68,20 +68,21 @@ func TestOneCommandAtATime(t *testing.T) {
 		refused(t, f.Cluster, "another command", second...)
 	}
 
-	// With a second supervisor restarted, most have forgotten the first command.
+	// A new leader gives the first command up, since that does not come to it.
+	f.stop("b")
+	f.start("b")
 	f.stop("c")
 	f.start("c")
-	refused(t, f.Cluster, "another command", split...)
+	var lock *adminapi.Hold
+	f.waitUntil("the first command's hold to lapse", func() bool {
+		lock, _ = f.admin().Catalog().Hold(t.Context(), "test")
+		return lock != nil
+	})
 	if out, err := first.finish(); err == nil {
-		t.Fatalf("a split went on without its lock:\n%s", out)
+		t.Fatalf("a split went on without its hold:\n%s", out)
 	}
 
-	// A command that is awake keeps its lock without one machine, but not without two.
-	admin, err := adminapi.OpenFile(f.ConfigFile, "", "")
-	check(t, err)
-	defer admin.Close()
-	lock, err := admin.Lock(t.Context(), admin.Cluster, admin.Cluster.Machines)
-	check(t, err)
+	// A command that is awake keeps its hold without one machine, but not without two.
 	f.stop("a")
 	check(t, lock.Err())
 	f.stop("c")
@@ -90,10 +91,11 @@ func TestOneCommandAtATime(t *testing.T) {
 		t.Fatalf("without a majority, the command ended with %v", context.Cause(guarded))
 	}
 	lock.Close()
-	refused(t, f.Cluster, "needs the supervisors of most replicas", "restart", "--dir", dir)
+	refused(t, f.Cluster, "the catalog has no quorum", "restart", "--dir", dir)
 	f.start("a")
 	f.start("c")
 	f.waitReadyOn("b", 3)
+	f.waitUntil("the hold that was lost to lapse", func() bool { return f.catalog().Operation.Failure != "" })
 	run(t, f.Cluster, split...)
 	expect(t, client, sales+"a", "before")
 }

@@ -161,10 +161,14 @@ func TestRestartStopsNothingOfAPartitionedCluster(t *testing.T) {
 	c := harness.New(t, harness.Options{})
 	old := withPartitions(t, c)
 	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && r.URL.Path == "/catalog" {
+			http.NotFound(w, r)
+			return
+		}
 		if r.Method != http.MethodGet || r.URL.Path != "/cluster" {
 			t.Errorf("the supervisor was asked to %s %s", r.Method, r.URL)
 		}
-		_ = json.NewEncoder(w).Encode(adminapi.ClusterFile{Text: old})
+		_ = json.NewEncoder(w).Encode(map[string]string{"text": old})
 	}))
 	defer supervisor.Close()
 	file := filepath.Join(t.TempDir(), "cluster.yaml")

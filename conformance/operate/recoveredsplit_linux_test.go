@@ -56,7 +56,7 @@ func TestASplitShardThatIsRecoveredFromItsCopyOpens(t *testing.T) {
 			}
 			begun, err := f.file().BeginSplit(topology.NewShard{Name: "sales", Prefix: sales})
 			check(t, err)
-			f.push(begun, "a", "b", "c", "edge")
+			f.push(begun)
 			split := []string{"split", sales, "sales", "--dir", filepath.Join(f.Dir, "edge")}
 			alarm(pb.AlarmRequest_ACTIVATE) // it stops the split just after its copy
 			refused(t, f.Cluster, "has an alarm", split...)

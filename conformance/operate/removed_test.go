@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,8 +81,8 @@ func TestARemovedMachineIsShutOut(t *testing.T) {
 	defer admin.Close()
 	f.start("a", "--config", own)
 	f.waitUntil("a to learn that it was dropped", func() bool {
-		var file adminapi.ClusterFile
-		return admin.Get(t.Context(), admin.Cluster.Machine("a").AdminAddress, "/cluster", &file) == nil && strings.Contains(file.Doubt, "has no machine a")
+		var view adminapi.View
+		return admin.Get(t.Context(), admin.Cluster.Machine("a").AdminAddress, "/catalog", &view) == nil && strings.Contains(view.Waits, "has no machine a")
 	})
 
 	f.wipe("a")
@@ -106,7 +105,7 @@ func TestARemovedMachineIsShutOut(t *testing.T) {
 }
 
 // The router reads from the replica beside it, which has no supervisor to bring it the file.
-func TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns(t *testing.T) {
+func TestAReplacedMachinesRouterEndsThoughItsCertificateIsShutOut(t *testing.T) {
 	t.Parallel()
 	g := planWithTLS(t)
 	g.foundWithSpare()
@@ -124,14 +123,12 @@ func TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns(t *testing.T) {
 	put(t, client, "/secret/a", "secret")
 	run(t, g.Cluster, g.asOperator("replace-machine", name, "d", "--force")...)
 	write(t, g.ConfigFile, read(t, g.ConfigFile)+hiding)
-	refused(t, g.Cluster, "stop that router, and run the command again", g.asOperator("apply")...)
+	g.apply()
+	check(t, checkHidden(t, client))
 	for _, r := range g.file().Routers {
 		expectDenied(t, g.Dial(credentials(t, g.certs, "admin-operator"), r.Ports[0].Address), "/secret/a", true)
 	}
-
-	orphans[router.ID].Signal(syscall.SIGTERM) // its replica runs on
-	check(t, orphans[router.ID].Wait())
-	run(t, g.Cluster, g.asOperator("apply")...)
+	g.expectDropped(orphans[router.ID], router)
 }
 
 func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
@@ -158,6 +155,7 @@ func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(g.Dir, "a")))
 	check(t, os.Rename(filepath.Join(g.Dir, "d"), filepath.Join(g.Dir, "a")))
 	g.start("a")
+	g.apply()
 	g.everywhere(old, true)
 	g.waitWhole()
 }

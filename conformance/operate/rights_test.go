@@ -134,24 +134,36 @@ func TestTLSComesFromTheMachinesOwnFile(t *testing.T) {
 	}
 }
 
-func TestAMachinesOwnDenialHoldsUntilItIsLifted(t *testing.T) {
+func TestADenialComesAndGoesOnlyByApply(t *testing.T) {
 	t.Parallel()
 	g := foundGate(t, noRules)
-	g.outdateOwnFile()
 	g.stop("a")
 	g.editOwn(noRules, hiding)
 	g.open()
 	client := g.client(nil)
+	if log := read(t, filepath.Join(filepath.Dir(g.ConfigFile), "output")); isDenied(t, client, "/secret/a") || !strings.Contains(log, "has a denial that the cluster lacks") {
+		t.Fatal("the machine follows its own file, or does not say that it does not:\n", log)
+	}
+	g.edit(noRules, hiding)
+	g.apply()
 	expectDenied(t, client, "/secret/a", true)
 
-	g.edit("3s", "2s")
+	g.edit(hiding, noRules)
+	g.edit("4s", "2s")
 	refused(t, g.Cluster, "runs a rule that denies", "apply", "--config", g.ConfigFile)
-	g.edit("2s", "3s")
+	g.edit("2s", "4s")
 	g.apply()
-	expectDenied(t, client, "/secret/a", false)
+	g.waitUntil("the denial to be lifted", func() bool { return !isDenied(t, client, "/secret/a") })
 	g.stop("a")
 	g.open()
 	expectDenied(t, client, "/secret/a", false)
+}
+
+// denyElsewhere applies a denial from a copy of the file, as another operator would.
+func (f *fleet) denyElsewhere() {
+	other := filepath.Join(f.t.TempDir(), "other.yaml")
+	write(f.t, other, strings.Replace(read(f.t, f.ConfigFile), noRules, "", 1)+hiding)
+	run(f.t, f.Cluster, "apply", "--config", other)
 }
 
 func TestASplitLiftsNoDenial(t *testing.T) {
@@ -167,9 +179,8 @@ func TestASplitLiftsNoDenial(t *testing.T) {
 	}
 	f.start("edge", "--init", "--config", own)
 	client := f.Dial(nil, f.waitReady().Endpoints...)
-	write(t, own, read(t, own)+hiding)
-	f.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
-	run(t, f.Cluster, "split", "/registry/sales/", "sales", "--dir", filepath.Join(f.Dir, "a"))
+	f.denyElsewhere()
+	f.change("split", "/registry/sales/", "sales")
 	expectDenied(t, client, "/secret/a", true)
 }
 
@@ -180,7 +191,8 @@ func TestAnEditBringsBackNoException(t *testing.T) {
 	g.edit("{prefix: /secret/open/}, ", "")
 	g.apply()
 	g.editOwn("rules: [", "rules: [{prefix: /other/, deny: true}, ")
-	g.waitUntil("the edit", func() bool { return isDenied(t, client, "/other/a") })
+	g.stop("a")
+	g.open()
 	expectDenied(t, client, "/secret/open/a", true)
 }
 
@@ -196,7 +208,7 @@ func TestApplyFailsWhileARouterKeepsTheOldRules(t *testing.T) {
 	if err == nil || !strings.Contains(out, router.ID+" still allows") {
 		t.Fatalf("apply gave %v:\n%s", err, out)
 	}
-	f.waitUntil("the lock", func() bool {
+	f.waitUntil("the supervisor to take the rules", func() bool {
 		_, err := f.Run("apply", "--config", denying)
 		return err == nil
 	})
@@ -207,7 +219,8 @@ func TestARestoreLiftsNoDenial(t *testing.T) {
 	t.Parallel()
 	g := foundGate(t, noRules)
 	g.outdateOwnFile()
-	g.editOwn(noRules, hiding)
+	g.denyElsewhere()
+	g.edit("generation: 1", "generation: 2")
 	client, backup := g.client(nil), filepath.Join(t.TempDir(), "backup")
 	g.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
 	run(t, g.Cluster, "backup", backup, "--config", g.ConfigFile) // a file that lacks the rule
@@ -220,7 +233,7 @@ func TestARestoreLiftsNoDenial(t *testing.T) {
 	const other = "admission: {rules: [{prefix: /other/, deny: true}]}\n"
 	g.edit(noRules, other)
 	refused(t, g.Cluster, "denied `get` under \"/secret/\"", g.args("a", "--restore", backup)...)
-	g.editOwn(hiding, other) // older than the backup, whose layout is taken
+	g.editOwn(noRules, other) // older than the backup, whose layout is taken
 	g.open("--restore", backup)
 	expectDenied(t, client, "/secret/a", true)
 	expectDenied(t, client, "/other/a", true)

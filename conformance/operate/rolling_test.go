@@ -132,7 +132,7 @@ func TestAnOlderBuildIsRefusedOnceAnUpgradeIsFinalized(t *testing.T) {
 		}
 		return ""
 	}()
-	if err := u.post(leader, fmt.Sprint("/version?to=", harness.NextVersion), nil); err == nil {
+	if err := u.admin().Post(patient(t), leader, fmt.Sprint("/version?to=", harness.NextVersion), nil, nil); err == nil {
 		t.Fatal("a leader raised the version beside an older build")
 	}
 	u.stop("c")

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -23,9 +24,9 @@ func TestSplitAcrossMachines(t *testing.T) {
 	f.start("b")
 	f.waitUntil("every replica to be back", func() bool { return f.statusOn("b").Ready() })
 	refused(t, f.Cluster, "generation", "apply", "--config", f.ConfigFile)
-	refused(t, f.Cluster, "lacks the shard other", "backup", t.TempDir(), "--config", f.ConfigFile)
-	refused(t, f.Cluster, "lacks the shard other", "reopen", "--config", f.ConfigFile)
-	refused(t, f.Cluster, "lacks the shard other", "export", "--to", f.statusOn("a").Endpoints[0], "--config", f.ConfigFile)
+	if out := f.change("backup", t.TempDir()); !strings.Contains(out, `"other": 4 keys`) {
+		t.Error("the backup lacks the new shard")
+	}
 	finish()
 	if moved := harness.Shard(f.statusOn("a"), "other"); moved.Replicas[0].Keys != 4 {
 		t.Errorf("the new shard holds %d keys, want 4 counters", moved.Replicas[0].Keys)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // foundInLastRelease founds a, b and c with the last release, and with own files that have some rules. upgrade restarts them as this one.
@@ -39,13 +38,6 @@ func TestAnUpgradedMachineThatMissesAnApplyTakesItsRules(t *testing.T) {
 	upgrade()
 	router, client, _ := f.firstRouter()
 	late := router.Machine.Name
-	admin, err := adminapi.OpenFile(f.ConfigFile, "", "")
-	check(t, err)
-	defer admin.Close()
-	f.waitUntil("the machine to compare its rules with the others'", func() bool {
-		var file adminapi.ClusterFile
-		return admin.Get(patient(t), router.Machine.AdminAddress, "/cluster", &file) == nil && file.Edit == nil
-	})
 	f.stop(late)
 	f.replace("/secret/", "/other/")
 	f.replace("deny: true", "level: high")
@@ -67,7 +59,8 @@ func TestAnUpgradeNeedsNoEditThatBringsADenialBack(t *testing.T) {
 	f.stop(name)
 	edited := filepath.Join(t.TempDir(), "edited.yaml")
 	write(t, edited, strings.Replace(blank, "/x/", "/y/", 1))
-	refused(t, f.Cluster, "level", f.args(name, "--config", edited)...)
+	refused(t, f.Cluster, "level", "apply", "--config", edited)
+	refused(t, f.Cluster, "level", f.args(name, "--config", edited, "--dir", t.TempDir(), "--init")...)
 	write(t, own, strings.Replace(blank, ", level: null", "", 1))
 	f.start(name, "--config", own)
 	expectDenied(t, client, "/secret/a", false)
@@ -99,6 +92,7 @@ func TestASplitKeepsADenialThatMostMachinesSavedBeforeAnUpgrade(t *testing.T) {
 	f.stop("c") // so that a's file wins
 	f.startFrom(read(t, edited)+"watch_progress_interval: 3s\n", "c")
 	f.waitReady()
+	refused(t, f.Cluster, "runs a rule that denies", "move-replica", "default-1", "a", "--config", f.ConfigFile)
 	f.change("split", sales, "sales")
 	_, client, _ := f.firstRouter()
 	expectDenied(t, client, "/secret/a", true)

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,61 +38,6 @@ func foundWithSpares(t *testing.T, replicas int, names ...string) (f *fleet, exp
 	return f, func() { t.Helper(); expect(t, client, "key", "saved") }
 }
 
-func (f *fleet) post(address, path string, request any) error {
-	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
-	check(f.t, err)
-	defer client.Close()
-	return client.Post(patient(f.t), address, path, request, nil)
-}
-
-// begin gives some machines the first file of a change, in which no member has moved.
-func (f *fleet) begin(target *topology.Cluster, names ...string) {
-	f.t.Helper()
-	running, err := topology.LoadSaved(filepath.Join(f.Dir, names[0], "cluster.yaml"))
-	check(f.t, err)
-	first, err := running.Toward(target)
-	check(f.t, err)
-	f.push(first, names...)
-}
-
-// order has the default shard's leader take a step, and returns the members that this leaves.
-func (f *fleet) order(action roster.Action, member uint64) (members []roster.Member) {
-	f.t.Helper()
-	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
-	check(f.t, err)
-	defer client.Close()
-	shard := client.Cluster.Default()
-	step := roster.Step{Action: action, Member: roster.Member{ID: member, Place: shard.Wanted[roster.Seat(member)-1]}}
-	f.waitUntil("the step "+string(action), func() bool {
-		leader, report, err := client.Members(f.t.Context(), shard)
-		if step.Expect = cmp.Or(step.Expect, report.Version); err == nil {
-			_ = client.Post(f.t.Context(), leader.AdminAddress, "/members", step, nil) // the next report tells
-		}
-		members = report.Members
-		return report.Version > step.Expect
-	})
-	return members
-}
-
-// addLearner adds a member to the default shard, and tells some machines.
-func (f *fleet) addLearner(member uint64, names ...string) {
-	f.t.Helper()
-	next, err := f.file().WithGroup("default", f.order(roster.Add, member))
-	check(f.t, err)
-	f.push(next, names...)
-}
-
-// push gives some machines the next file, as a command does that is killed at that point.
-func (f *fleet) push(next *topology.Cluster, names ...string) {
-	f.t.Helper()
-	text, err := next.WithGeneration(next.Generation + 1).Encode()
-	check(f.t, err)
-	write(f.t, f.ConfigFile, string(text))
-	for _, name := range names {
-		check(f.t, f.post(next.Machine(name).AdminAddress, "/cluster", adminapi.ClusterFile{Text: string(text)}))
-	}
-}
-
 // edited returns the file after an edit.
 func (f *fleet) edited(edit topology.Edit) *topology.Cluster {
 	text, err := topology.Plan([]byte(read(f.t, f.ConfigFile)), edit)
@@ -108,17 +52,15 @@ func (f *fleet) defaultShard() adminapi.ShardStatus {
 }
 
 // foundWithLearners grows a shard from one replica to three, and stops before the new ones get their votes.
-func foundWithLearners(t *testing.T) (f *fleet, expectKey func()) {
-	f, expectKey = foundWithSpares(t, 1, "a", "b", "c", "d")
+func foundWithLearners(t *testing.T) (*haltedChange, func()) {
+	f, expectKey := foundWithSpares(t, 1, "a", "b", "c", "d")
 	f.edit("replicas: 1", "replicas: 3")
-	all := []string{"a", "b", "c", "d", "edge"}
-	f.begin(f.file(), all...)
-	f.addLearner(2, all...)
-	f.addLearner(3, all...)
+	halted := f.begin(f.file())
+	halted.addLearners(2, 3)
 	f.waitUntil("the learners to have the key", func() bool {
 		return !slices.ContainsFunc(f.defaultShard().Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 || r.Role == "recovering" })
 	})
-	return f, expectKey
+	return halted, expectKey
 }
 
 func TestLearnersAreNotTakenForVoters(t *testing.T) {
@@ -127,6 +69,7 @@ func TestLearnersAreNotTakenForVoters(t *testing.T) {
 	if table := run(t, f.Cluster, "status", "--config", f.ConfigFile); !strings.Contains(table, "1/3") || !strings.Contains(table, "degraded") || !strings.Contains(table, "keyspace apply") {
 		t.Fatalf("status does not say that one replica of three votes:\n%s", table)
 	}
+	f.resume()
 	f.change("drain", "a")
 	f.waitReady()
 	expectKey()
@@ -140,11 +83,10 @@ func TestAGrowthAndADeadMachine(t *testing.T) {
 	refused(t, f.Cluster, "cannot gain replicas while", "apply", "--config", f.ConfigFile)
 
 	// As if it had died just after the check.
-	living := []string{"a", "b", "d", "e", "f", "edge"}
-	f.begin(f.file(), living...)
-	f.addLearner(4, living...)
-	f.addLearner(5, living...)
+	halted := f.begin(f.file())
+	halted.addLearners(4, 5)
 	f.waitUntil("status to count only the voters", func() bool { return f.defaultShard().Committing })
+	halted.resume()
 	f.change("replace-machine", "c", "f")
 	f.waitReady()
 	f.stop("a")
@@ -156,8 +98,9 @@ func TestAMachineThatDiesDuringAMoveIsReplaced(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 5, "a", "b", "c", "d", "e", "f", "g")
 	f.stop("b")
-	f.begin(f.edited(topology.MoveReplica("default-1", "f")), "a", "c", "d", "e", "g", "edge")
-	f.addLearner(9, "a", "c", "d", "e", "g", "edge")
+	halted := f.begin(f.edited(topology.MoveReplica("default-1", "f")))
+	halted.addLearners(9)
+	halted.resume()
 	f.change("replace-machine", "b", "g")
 	f.waitReady()
 	f.stop("c")
@@ -165,20 +108,21 @@ func TestAMachineThatDiesDuringAMoveIsReplaced(t *testing.T) {
 	expectKey()
 }
 
-// A wrong file takes a member from its machine, though the shard's log still has it.
+// Files are set aside, as by a wrong catalog, though the shard's log still has their member.
 func TestAReplicasFilesStayUntilItsShardHasRemovedIt(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
-	f.begin(f.edited(topology.MoveReplica("default-1", "d")), "a", "b", "c", "d", "edge")
-	wrong, err := f.file().WithGroup("default", f.file().Default().Listed()[1:])
-	check(t, err)
-	f.push(wrong, "a", "b", "c", "d", "edge")
-	expectKey()
-	check(t, f.post(wrong.Machine("a").AdminAddress, "/tidy", nil))
-	if kept, err := filepath.Glob(filepath.Join(f.Dir, "a", "moved", "default-1.*")); len(kept) != 1 {
-		t.Fatal("the old files have gone, and no new ones were made:", err)
+	f.stop("a")
+	aside := filepath.Join(f.Dir, "a", "moved", "default-1.1.1")
+	check(t, os.Rename(filepath.Join(f.Dir, "a", "data", "default-1"), aside))
+	f.start("a")
+	f.waitReady()
+	f.change("move-replica", "default-2", "d")
+	f.expectEmpty("b")
+	if _, err := os.Stat(aside); err != nil {
+		t.Fatal("the files of a member have gone:", err)
 	}
-	f.change("apply")
+	f.change("move-replica", "default-1", "b")
 	f.expectEmpty("a")
 	expectKey()
 }
@@ -189,14 +133,14 @@ func TestAShardOfThreeSurvivesADeathInEachStepOfAMove(t *testing.T) {
 		t.Run(string(step), func(t *testing.T) {
 			t.Parallel()
 			f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
-			all := []string{"a", "b", "c", "d", "e", "edge"}
 			f.change("drain", "e") // which makes it a spare
-			f.begin(f.edited(topology.MoveReplica("default-1", "d")), all...)
-			if f.addLearner(9, all...); step == roster.Promote {
+			halted := f.begin(f.edited(topology.MoveReplica("default-1", "d")))
+			if halted.addLearners(9); step == roster.Promote {
 				f.order(step, 9)
 			}
 			f.wipe("b")
 			expectKey()
+			halted.resume()
 			f.change("replace-machine", "b", "e")
 			f.waitReady()
 			f.expectEmpty("a")
@@ -210,9 +154,9 @@ func TestAMoveToAMachineThatDiesIsCalledOff(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
 	f.stop("d")
-	living := []string{"a", "b", "c", "e", "edge"}
-	f.begin(f.edited(topology.MoveReplica("default-1", "d")), living...)
-	f.addLearner(9, living...)
+	halted := f.begin(f.edited(topology.MoveReplica("default-1", "d")))
+	halted.addLearners(9)
+	halted.resume()
 	f.change("move-replica", "default-1", "a")
 	if shard := harness.Shard(f.waitReady(), "default"); len(shard.Replicas) != 3 || shard.Replicas[0].Member != 1 {
 		t.Fatalf("the replicas are %+v", shard.Replicas)
@@ -236,7 +180,7 @@ func TestAMachineThatDiesAsASplitBeginsIsReplaced(t *testing.T) {
 		}
 	}
 	f.stop(dead)
-	f.push(next, slices.DeleteFunc([]string{"a", "b", "c", "d", "edge"}, func(name string) bool { return name == dead })...)
+	f.push(next)
 	f.add("e")
 	f.change("replace-machine", dead, "e")
 	run(t, f.Cluster, "split", sales, "sales", "--dir", filepath.Join(f.Dir, "edge"))
@@ -287,6 +231,7 @@ func TestAShardIsRecoveredFromALearner(t *testing.T) {
 	f.waitUntil("default-1 to start", func() bool { return f.defaultShard().Replicas[0].Role != adminapi.RoleDown })
 	f.change("recover", "--shard", "default", "--accept-data-loss")
 	expectKey()
+	f.resume()
 	f.waitReady()
 	for _, name := range []string{"b", "c"} { // their own logs must say that they vote
 		f.stop(name)
@@ -351,12 +296,14 @@ func TestAShardOfThreeThatLosesTwoDisksInAMoveIsRecovered(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
 	f.waitUntil("c to have the key", func() bool { return f.defaultShard().Replicas[2].Keys == 1 })
-	f.begin(f.edited(topology.MoveReplica("default-1", "d")), "a", "b", "c", "d", "edge")
+	halted := f.begin(f.edited(topology.MoveReplica("default-1", "d")))
 	f.order(roster.Add, 9)
 	f.wipe("a", "b")
+	halted.resume()
 	f.start("a")
 	write(t, f.ConfigFile, regexp.MustCompile(`(name: b,?\s+address: 127.0.0.)1`).ReplaceAllString(read(t, f.ConfigFile), "${1}2"))
 	f.start("b")
+	f.change("recover", "--catalog", "--accept-data-loss")
 	refused(t, f.Cluster, "no healthy majority", "apply", "--config", f.ConfigFile)
 	f.waitUntil("the recovery", func() bool {
 		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))

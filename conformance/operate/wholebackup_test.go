@@ -41,7 +41,11 @@ func TestABackupDoesNotBelieveAWrongFile(t *testing.T) {
 
 	edited := strings.Replace(running, "- name: leases\n", "- name: leases\n    prefixes: [/registry/leases/, /registry/masterleases/, /registry/secrets/]\n", 1)
 	write(t, wrong, edited)
-	refused(t, c, "gives leases keys that it does not have", "backup", t.TempDir(), "--config", wrong)
+	dir = t.TempDir()
+	if run(t, c, "backup", dir, "--config", wrong); edited == running || strings.Contains(read(t, backup.Layout(dir))+read(t, filepath.Join(dir, "manifest.json")), "secrets") {
+		t.Error("the backup gives leases keys that it does not have")
+	}
+	run(t, c, "verify", dir)
 }
 
 func TestRecoverTakesBackStripesThatTheirOrderingGroupHasLost(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-func TestRepairsRefuseAFileThatMisplacesAReplica(t *testing.T) {
+func TestRepairsGoByTheCatalogThoughTheFileMisplacesAReplica(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
 	old, ahead := filepath.Join(t.TempDir(), "old.yaml"), filepath.Join(t.TempDir(), "ahead.yaml")
@@ -20,18 +20,23 @@ func TestRepairsRefuseAFileThatMisplacesAReplica(t *testing.T) {
 	back, err := f.edited(topology.MoveReplica("default-1", "a")).Encode()
 	check(t, err)
 	write(t, ahead, string(back))
-	refused(t, f.Cluster, "out of date", "cap", "shop", "--rate", "1", "--all-shards", "--config", old)
+	run(t, f.Cluster, "cap", "shop", "--rate", "0", "--all-shards", "--config", old)
+	if _, err := f.Dial(nil, f.file().Router("more-a").Ports[0].Address).Put(patient(t), "/registry/pods/shop/a", ""); err == nil || !strings.Contains(err.Error(), "too many") {
+		t.Error("a router that the file lacks has no cap:", err)
+	}
+	f.waitUntil("d to have the key", func() bool { return f.defaultShard().Replicas[0].Keys == 1 })
 
 	f.wipe("b", "c")
 	f.start("b")
 	f.start("c")
-	for file, words := range map[string]string{old: "out of date", ahead: "default-1 runs on d"} {
-		refused(t, f.Cluster, words, "recover", "--shard", "default", "--accept-data-loss", "--config", file)
-		refused(t, f.Cluster, words, "vouch", "b", "--config", file)
-		refused(t, f.Cluster, words, "check", "--config", file)
+	for _, file := range []string{old, ahead} {
+		f.waitUntil("the recovery to find the replica that has moved", func() bool {
+			out, _ := f.Run("recover", "--shard", "default", "--config", file)
+			return strings.Contains(out, "from the log of default-1")
+		})
 	}
 	f.waitUntil("the recovery", func() bool {
-		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", old)
 		return err == nil
 	})
 	expectKey()
@@ -41,26 +46,26 @@ func TestAMoveWithNothingToDoLiftsNoDenial(t *testing.T) {
 	t.Parallel()
 	g := foundGate(t, noRules)
 	client := g.client(nil)
-	g.editOwn(noRules, hiding)
-	g.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	g.edit(noRules, hiding)
+	g.apply()
+	g.edit(hiding, noRules)
 	refused(t, g.Cluster, "runs a rule that denies", "move-replica", "default-1", "a", "--config", g.ConfigFile)
 	expectDenied(t, client, "/secret/a", true)
 }
 
-// A command saves its final placement before the first move, with the generation that it is about to spread.
+// A command saves its final placement before the first move.
 func TestStatusAndBackupTakeTheFileOfAnUnfinishedMove(t *testing.T) {
 	t.Parallel()
 	f, _ := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
-	f.push(f.file(), "a", "b", "c", "d", "e", "edge")
-	for _, generation := range []int{1, 2} {
+	for _, generation := range []int{0, 1} {
 		ahead := filepath.Join(t.TempDir(), "ahead.yaml")
 		text, err := topology.Plan([]byte(read(t, f.ConfigFile)),
 			topology.MoveReplica("default-1", "d"), topology.MoveReplica("default-2", "e"), topology.SetGeneration(generation))
 		check(t, err)
 		write(t, ahead, string(text))
-		f.waitUntil("status to say that the shard commits, and that the file is ahead", func() bool {
+		f.waitUntil("status to say that the shard commits", func() bool {
 			table := run(t, f.Cluster, "status", "--config", ahead)
-			return !strings.Contains(table, "DOWN") && strings.Contains(table, "has not made")
+			return !strings.Contains(table, "DOWN") && strings.Contains(table, "3/3")
 		})
 		f.waitUntil("a replica that has yet to move to lead", func() bool {
 			_, err := f.Run("move-leader", "default-1", "--config", f.ConfigFile)

@@ -1,99 +1,119 @@
 package host
 
 import (
-	"cmp"
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// A machine may have missed a denial. An `apply` of one succeeds only if most machines of every shard have its file.
-// So a machine starts its routers once most machines of any one shard have answered, and they deny what
-// the latest file among those does. With fewer, no shard has a majority unless it runs without its supervisors.
-const briefAgain = 500 * time.Millisecond
+// The catalog's leader brings each revision to every machine. One that hears no leader asks the others for their copies.
+//
+// A machine may have missed a denial. An `apply` of one succeeds only if most machines of every shard have it.
+// So a machine starts its routers once most machines of any one shard have answered, and it runs the latest
+// of their copies. With fewer, no shard has a majority unless it runs without its supervisors.
+const (
+	askSoon     = 100 * time.Millisecond // after the start; each pause is then a little longer
+	askAgain    = 2 * time.Second
+	mostSeeds   = 16
+	askedAtOnce = 3 // by a machine that waits for nothing: there may be thousands of those
+)
 
-// awaitBriefing runs while the supervisor listens, so a command either finds it or has ended its pushes before it asks.
-func (l *Local) awaitBriefing(ctx context.Context) {
-	for said := false; ; said = true {
-		_ = l.keepCertificate() // keepLearning tries again
-		l.mu.Lock()
-		now := l.site
-		l.mu.Unlock()
-		latest, enough, err := now.briefing(ctx)
-		_ = l.confirmRules(ctx) // keepLearning tries again
-		l.mu.Lock()
-		if err = cmp.Or(err, l.hearOf(latest)); err == nil && enough && l.cancel != nil {
-			l.unbriefed = false
-			l.startMissing()
-		}
-		l.noteDoubt(err)
-		waiting := l.unbriefed
-		l.mu.Unlock()
-		if waiting && !said {
-			l.log.Warn("this machine may have missed a denial, so its routers start once most machines of some shard have answered")
-		}
-		if !waiting || !pause.For(ctx, briefAgain) {
-			return
+// noteClaim has the machine ask a voter of another lineage for its copy, if it might follow that.
+func (l *Local) noteClaim(address string, lineage catalog.Lineage) {
+	if own := l.clerk.Copy(); own.Revision == 0 || lineage.Epoch > own.Lineage.Epoch {
+		select {
+		case l.claims <- address:
+		default: // it claims again
 		}
 	}
 }
 
-// briefing returns the latest file that the site can hear of, or nil if that is its own, and whether enough of that file's machines have answered.
-func (s *site) briefing(ctx context.Context) (latest *topology.Cluster, enough bool, err error) {
-	client, err := s.asker()
-	if err != nil {
-		return nil, false, err
+// keepAsking runs while the supervisor listens, so an `apply` either finds it or has been committed before it asks.
+func (l *Local) keepAsking(ctx context.Context, sittingOut bool) {
+	var claimant string
+	for began, rest, heard := time.Now(), askSoon, false; ctx.Err() == nil; rest = min(rest+askSoon/2, askAgain) {
+		now := l.standing.Load()
+		if waits := !now.briefed || now.site.Unbidden != 0; waits || claimant != "" || l.clerk.View().Leader == "" {
+			heard = l.askAround(ctx, waits, claimant) || heard
+		}
+		if sittingOut && time.Since(began) > loneFounderWait && (heard || len(l.own.Machines) == 1) {
+			sittingOut = false
+			l.clerk.StandBack(0)
+		}
+		if len(now.unproven) > 0 {
+			l.update(func() { l.proveLoners(l.clerk.View()) })
+		}
+		founded := l.clerk.Copy().Stale
+		if l.standing.Load().briefed {
+			founded = nil
+		}
+		select {
+		case claimant = <-l.claims:
+			continue
+		case <-founded:
+		case <-time.After(rest):
+		case <-ctx.Done():
+		}
+		claimant = ""
 	}
-	defer client.Close()
-	file, after := s.cluster, s.cluster.Generation
-	if s.unconfirmed {
-		after = -1
+}
+
+// forever is how long a founder stands back until keepAsking lets it go.
+const forever = math.MaxInt64 / 2
+
+// askAround takes the best copy that other machines have, and reports whether any answered.
+func (l *Local) askAround(ctx context.Context, widely bool, claimant string) (heard bool) {
+	before := l.clerk.Copy()
+	addresses := l.informants(before.Cluster)
+	if !widely {
+		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+		addresses = addresses[:min(len(addresses), askedAtOnce)]
 	}
-	for {
-		var machines []*topology.Machine
-		for _, shard := range file.Shards {
-			for _, r := range shard.Replicas {
-				machines = append(machines, r.Machine)
+	answers := l.ask(ctx, append(addresses, claimant), before.State)
+	for _, a := range answers {
+		if a.State.Revision > before.Revision && l.clerk.IsKin(&a.State) {
+			l.clerk.Take(&a.State)
+		}
+	}
+	l.considerJoining(ctx, answers)
+	if after := l.clerk.Copy(); l.takeLatest(ctx) == nil {
+		l.update(func() {
+			if after.Revision > 0 {
+				l.noteKin(answers.of(after.Lineage))
+			} else if l.Source == fromEarlier { // supervisors are upgraded one at a time, and the first cannot wait for a catalog
+				l.noteKin(answers)
 			}
-		}
-		answers := client.askAll(ctx, machines, after)
-		later := latestOf(filesIn(client.heeded(ctx, answers)))
-		if later == nil {
-			return latest, slices.ContainsFunc(file.Shards, func(shard *topology.Shard) bool { return s.heardMostOf(shard, answers) }), nil
-		}
-		latest, file, after = later, later, later.Generation
+		})
 	}
+	return len(answers) > 0
 }
 
-// heardMostOf counts the site's own machine too. A new directory does not count, since it may have lost a file.
-func (s *site) heardMostOf(shard *topology.Shard, answers map[string]adminapi.MachineFile) bool {
-	return adminapi.MostOf(shard, func(m *topology.Machine) bool {
-		a, answered := answers[m.Name]
-		return answered && !a.Unconfirmed || s.runs(m) && !s.unconfirmed
+// informants returns the addresses of the machines with replicas in a file, which may be nil, and of some in the machine's own.
+func (l *Local) informants(file *topology.Cluster) (addresses []string) {
+	machines := slices.Concat(adminapi.Stores(l.own), l.own.Machines[:min(len(l.own.Machines), mostSeeds)])
+	if file != nil {
+		machines = append(machines, file.Stores()...)
+	}
+	for _, m := range machines {
+		addresses = append(addresses, m.AdminAddress)
+	}
+	return addresses
+}
+
+// noteKin ends the waits that answers from the machine's lineage can end.
+func (l *Local) noteKin(kin answers) {
+	answered := func(m *topology.Machine) bool { _, ok := kin[m.AdminAddress]; return ok }
+	l.briefed = l.briefed || l.listening && !l.unconfirmed && slices.ContainsFunc(l.cluster.Shards, func(shard *topology.Shard) bool {
+		return adminapi.MostOf(shard, func(m *topology.Machine) bool { return answered(m) || l.runs(m) })
 	})
-}
-
-// latestOf returns nil if there are no files.
-func latestOf(files []*topology.Cluster) *topology.Cluster {
-	if len(files) == 0 {
-		return nil
+	if l.Unbidden != 0 && slices.ContainsFunc(l.own.Stores(), answered) {
+		l.Unbidden = 0
+		_ = l.saveHost() // or it asks again after a restart
 	}
-	return slices.MaxFunc(files, func(a, b *topology.Cluster) int { return cmp.Compare(a.Generation, b.Generation) })
-}
-
-// hearOf puts a later file's denials in force, which needs none of the checks that its layout does. file may be nil.
-func (l *Local) hearOf(file *topology.Cluster) error {
-	switch heard := l.Rules.Heard; {
-	case file == nil || l.cancel == nil || !l.unconfirmed && file.Generation <= l.cluster.Generation:
-		return nil
-	case heard != nil && file.Generation <= heard.Generation, heard == nil && file.Admission.LiftedBy(l.Rules.inForce()) == "":
-		return nil
-	}
-	book := *l.Rules
-	book.Heard = &heardRules{file.Generation, file.Admission}
-	return l.changeRules(&book)
 }

@@ -17,9 +17,7 @@ const tcpEstablished = 1
 
 // showConnections asks the kernel, so that it costs routers nothing and is right for one that hangs.
 func (l *Local) showConnections(r *http.Request) (any, error) {
-	l.mu.Lock()
-	now := l.site
-	l.mu.Unlock()
+	now := l.standing.Load().site
 	ports := map[netip.AddrPort]string{}
 	for _, router := range now.cluster.Routers {
 		for _, port := range router.Ports {

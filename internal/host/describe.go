@@ -20,10 +20,10 @@ func OpenDir(path string) (*adminapi.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.client()
+	return s.openClient()
 }
 
-func (s *site) client() (*adminapi.Client, error) {
+func (s *site) openClient() (*adminapi.Client, error) {
 	return adminapi.OpenLocal(s.cluster, s.cluster.Machine(s.Machines[0]).TLS, s)
 }
 

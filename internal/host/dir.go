@@ -3,9 +3,10 @@
 //
 // Everything that a machine keeps is in one directory:
 //
-//	cluster.yaml   the cluster as last started, with nothing left to choose
-//	host.json      which machines run here, from which program, and whose admission rules
-//	unconfirmed    there while the directory is new, and no machine has confirmed its file
+//	catalog.json   the machine's copy of the catalog, and its votes
+//	cluster.yaml   the catalog's file as the machine runs it, which its processes follow
+//	host.json      which machines run here, from which program, and in which lineage
+//	unconfirmed    there while the directory is new, and has joined no catalog
 //	data/ID/       one replica's files
 //	moved/ID.*/    the files of a replica that has left, until its shard proves the removal
 //	logs/ID.log    one process's log; ID.stderr has what it printed as it died
@@ -16,7 +17,7 @@
 // record of a pid can go stale, and it does not matter who started the process.
 //
 // The packages in this folder serve every process on a machine: adminserver and adminapi are the two ends
-// of the admin ports, share divides memory and cores, gctune paces the collector, and build names the build.
+// of the admin ports, clerk keeps the catalog, share divides memory and cores, gctune paces the collector, and build names the build.
 package host
 
 import (
@@ -31,8 +32,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
@@ -84,25 +86,21 @@ type site struct {
 	cluster   *topology.Cluster
 	readAfter os.FileInfo // of the cluster file, just before openSite read it
 
-	unconfirmed bool // see learn.go
-	written     int  // the generation in the machine's own file
-	disregarded int  // no file up to this generation is worth learning
-
-	unproven []string // lone replicas whose directories may be old copies; see lone.go
+	unconfirmed bool // the directory is new, so cluster is only the machine's own file, which may be old or an edit that nobody applied
 
 	Executable string   `json:"executable"`
 	Machines   []string `json:"machines"`
-	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved
-	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
-	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
-	Original   bool     `json:"original,omitempty"`   // founded by --init; earlier releases did not say
-	Unheard    bool     `json:"unheard,omitempty"`    // see lone.go
+	Formerly   string   `json:"formerly,omitempty"` // the machine's name, until a cluster.yaml that renames it is saved
 
-	Heritage  adminapi.Heritage  `json:"heritage"`            // see heritage.go
-	Inherited bool               `json:"inherited,omitempty"` // this release has run here, so the logs have no more to tell
-	Restoring adminapi.Restoring `json:"restoring,omitzero"`  // see fellows.go
+	// These are the catalog's, and empty until the machine has joined one. Revision is the one that last changed the file.
+	Lineage  catalog.Lineage `json:"lineage,omitzero"`
+	Revision uint64          `json:"revision,omitempty"`
+	Removed  []string        `json:"removed,omitempty"`
 
-	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
+	Source   source `json:"source,omitempty"`
+	Unbidden uint64 `json:"unbidden,omitempty"` // the revision at which it joined, until that is known to be right; see join.go
+	// OwnRules were in force under a release that let each machine have its own. Their denials hold here until the next `apply`.
+	OwnRules *access.Config `json:"own_rules,omitempty"`
 }
 
 func openSite(path string) (*site, error) {
@@ -149,7 +147,16 @@ func (s *site) save() error {
 	if err := s.saveCluster(); err != nil || s.unconfirmed {
 		return err
 	}
-	return errors.Join(os.RemoveAll(mark), disk.OS().SyncDir(string(s.dir)))
+	if s.Formerly != "" { // a later file may give that name to another machine
+		s.Formerly = ""
+		if err := s.saveHost(); err != nil {
+			return err
+		}
+	}
+	if err := os.Remove(mark); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, disk.OS().SyncDir(string(s.dir)))
+	}
+	return nil
 }
 
 func (s *site) saveHost() error {
@@ -157,16 +164,43 @@ func (s *site) saveHost() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.dir.writeFile(s.dir.path("host.json"), text), s.saveRemoved(), s.updateRemovedComment())
+	return errors.Join(s.dir.writeFile(s.dir.path("host.json"), text), s.saveRemoved())
 }
 
 func (s *site) saveCluster() error {
-	text, err := s.cluster.WithAdmission(s.Rules.inForce()).Encode()
+	text, err := s.cluster.WithAdmission(s.rulesInForce()).Encode()
 	if err != nil {
 		return err
 	}
-	const notice = "# The cluster as last started here. Edit your own cluster file, not this copy.\n"
+	const notice = "# The cluster as this machine runs it. Edit your own cluster file, not this copy.\n"
 	return s.dir.writeFile(s.dir.clusterFile(), s.namingRemoved(append([]byte(notice), text...)))
+}
+
+func (s *site) rulesInForce() access.Config {
+	if s.OwnRules == nil || s.OwnRules.LiftedBy(s.cluster.Admission) == "" {
+		return s.cluster.Admission
+	}
+	return s.cluster.Admission.And(*s.OwnRules)
+}
+
+// ownReplicas returns the replicas that run from the site.
+func (s *site) ownReplicas() (here []*topology.Replica) {
+	for _, m := range s.processes() {
+		if isReplica(m) {
+			here = append(here, m.Shard.Member(m.Member))
+		}
+	}
+	return here
+}
+
+// replica returns the replica with an ID that runs from the site, or nil.
+func (s *site) replica(id string) *topology.Replica {
+	for _, machine := range s.Machines {
+		if r := s.cluster.ReplicaOn(id, machine); r != nil {
+			return r
+		}
+	}
+	return nil
 }
 
 func (s *site) runs(m *topology.Machine) bool { return slices.Contains(s.Machines, m.Name) }

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -14,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/host/tenure"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -30,7 +30,7 @@ type follower struct {
 	log     *slog.Logger
 
 	share   atomic.Pointer[replica.Share]
-	callers callers
+	callers *tenure.Callers
 
 	mu       sync.Mutex
 	seen     os.FileInfo // of the file that latest came from
@@ -39,7 +39,7 @@ type follower struct {
 }
 
 func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
-	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: callers{file: s.cluster, open: map[*caller]bool{}}}
+	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: tenure.NewCallers(s.cluster, s.dir.lineageID, stopGrace)}
 	f.giveWay(s.cluster)
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
@@ -75,7 +75,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	f.site.cluster.Follow(latest)
 	f.takeShare(latest)
 	f.giveWay(latest)
-	f.callers.follow(latest)
+	f.callers.Follow(latest)
 	f.seen, f.latest = info, latest
 	return latest, nil
 }
@@ -89,19 +89,13 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	started := f.site.cluster
 	report := adminapi.ProcessReport{
 		ID:          f.self.ID,
-		Dropped:     f.callers.dropped(),
+		Dropped:     f.callers.Dropped(),
 		OldProgram:  !sameFile(program, f.program),
 		OldSettings: NeedsRestart(started, latest, f.self),
 	}
 	if report.Installed = build.This(); report.OldProgram {
 		if report.Installed, err = build.Of(f.site.Executable); err != nil {
 			report.BadProgram = err.Error()
-		}
-	}
-	if f.self.Kind == topology.ReplicaKind {
-		report.Peers = map[string]string{}
-		for _, r := range cmp.Or(latest.Shard(f.self.Shard.Name), f.self.Shard).Replicas {
-			report.Peers[adminapi.PeerKey(r)] = r.Address
 		}
 	}
 	return report, nil

@@ -8,10 +8,12 @@ import (
 	"os"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // foundingMark is present from before the first replica is founded until
@@ -54,22 +56,13 @@ func (s *site) found(founder Founder) error {
 
 // unfoundedShard returns the shard that a split has just added, or nil. A machine
 // that hears late of one that has run must copy it, as if it had lost its disk.
-func (s *site) unfoundedShard(ctx context.Context, before *topology.Cluster) (*topology.Shard, error) {
-	i := slices.IndexFunc(s.cluster.Shards, func(shard *topology.Shard) bool {
-		return shard.Split == topology.Copying && before.Shard(shard.Name) == nil
-	})
-	if i < 0 {
-		return nil, nil
+func (s *site) unfoundedShard(ctx context.Context, client *adminapi.Client, before *site) *topology.Shard {
+	for _, r := range s.ownReplicas() {
+		if shard := r.Shard; shard.Split == topology.Copying && (before.unconfirmed || before.cluster.Shard(shard.Name) == nil) && checkNeverRan(ctx, client, shard) == nil {
+			return shard
+		}
 	}
-	client, err := s.asker()
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	if client.checkNeverRan(ctx, s.cluster.Shards[i]) != nil {
-		return nil, nil // it has run, so there is nothing to found
-	}
-	return s.cluster.Shards[i], nil
+	return nil
 }
 
 // foundNewShard creates the replicas of a shard that a split adds. It comes before
@@ -98,53 +91,55 @@ func (d dir) endFounding() error {
 // leader: it would claim to hold all that it ever acknowledged, and hold nothing.
 // Only peers that answer can tell, so this catches a mistake and proves nothing.
 // Their answers also choose o's founder.
-func (s *site) checkUnfounded(ctx context.Context, o *MachineOptions) error {
-	restoring := o.Layout != ""
-	client, err := s.asker()
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-	for _, m := range s.processes() {
-		if m.Kind != topology.ReplicaKind {
-			continue
-		}
-		if err := client.checkNeverRan(ctx, m.Shard); err != nil {
-			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.ID)
+func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
+	for _, r := range l.ownReplicas() {
+		if err := checkNeverRan(ctx, l.client, r.Shard); err != nil {
+			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, r.ID)
 		}
 	}
-	answers := client.askAll(ctx, s.informants(), -1)
-	for _, file := range filesIn(answers) {
-		if file.Generation > s.cluster.Generation && !restoring {
-			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", s.cluster.Path)
+	all := l.ask(ctx, l.informants(l.cluster), &catalog.State{})
+	var others, alike int
+	stores := adminapi.Stores(l.cluster)
+	for _, m := range l.cluster.Machines {
+		isStore := slices.Contains(stores, m)
+		if isStore && !l.runs(m) {
+			others++
 		}
-	}
-	if restoring {
-		if err := s.checkAwaited(answers); err != nil {
+		state := all[m.AdminAddress].State
+		theirs, err := l.cluster.ParseLater([]byte(state.File))
+		if err != nil {
+			continue // it does not answer, or its directory is new
+		}
+		if theirs.Generation > l.cluster.Generation && o.Layout == "" {
+			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", o.Config)
+		}
+		if !isStore {
+			continue // it may be trying a backup out
+		}
+		if err := checkSamePlaces(l.cluster, theirs, m.Name); err != nil && (o.Layout == "" || len(l.ownReplicas()) > 0) {
 			return err
 		}
-		if o.Rejoin != nil && s.runsElsewhere(answers) {
-			o.Found = o.Rejoin
-		}
-		s.Heritage, s.Restoring = heritageOf(s.cluster, answers), s.withFellowsEpochs(answers)
-	}
-	for _, a := range answers {
-		if a.Generation > s.cluster.Generation && len(s.ownReplicas()) > 0 { // whatever the clocks say
-			s.Heritage.Epoch = max(s.Heritage.Epoch, a.Heritage.Epoch+1)
+		if theirs.Generation == l.cluster.Generation && state.Revision > 0 {
+			alike++
 		}
 	}
-	return client.checkSamePlaces(answers)
+	if o.Rejoin != nil && 2*alike > others {
+		o.Found = o.Rejoin
+	}
+	return nil
 }
+
+var errBeingFounded = errors.New("the other machines have been founded, and none that answers has run yet: a new cluster needs --init on each machine")
 
 // isBeingFounded reports whether --init has founded a replica of a file, and none that answers has gone further.
 // A new directory must not join then: its replicas would start as ones that have lost their data, and --init be refused.
-func (c asker) isBeingFounded(ctx context.Context, file *topology.Cluster, known adminapi.Heritage) bool {
-	if file.Generation > 0 || known.Epoch > 0 || len(c.site.ownReplicas()) == 0 {
+func (s *site) isBeingFounded(ctx context.Context, client *adminapi.Client, state *catalog.State, file *topology.Cluster) bool {
+	if state.Operation.ID != "" || state.Lineage.Epoch > 0 || len(s.ownReplicas()) == 0 {
 		return false
 	}
 	var founders int
 	for _, shard := range file.Shards {
-		n, ran := c.Patient().DescribeShard(ctx, shard).Founders()
+		n, ran := client.Patient().DescribeShard(ctx, shard).Founders()
 		if ran {
 			return false
 		}
@@ -153,8 +148,8 @@ func (c asker) isBeingFounded(ctx context.Context, file *topology.Cluster, known
 	return founders > 0
 }
 
-func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
-	for _, peer := range c.Patient().DescribeShard(ctx, shard).Replicas {
+func checkNeverRan(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
+	for _, peer := range client.Patient().DescribeShard(ctx, shard).Replicas {
 		if peer.Applied > 1 {
 			return fmt.Errorf("the shard %s is already running on %s", shard.Name, peer.Machine)
 		}
@@ -163,17 +158,24 @@ func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
 }
 
 // checkSamePlaces refuses to found a cluster from a file that has a replica elsewhere than a running machine's does.
-func (c asker) checkSamePlaces(answers map[string]adminapi.MachineFile) error {
-	for _, store := range adminapi.Stores(c.Cluster) {
-		name, theirs := store.Name, answers[store.Name].Cluster
-		if theirs == nil || answers[name].Unconfirmed {
-			continue
-		}
-		for _, m := range c.Cluster.Processes() {
-			if r := theirs.Replica(m.ID); m.Kind == topology.ReplicaKind && (r == nil || r.Machine.Name != m.Machine.Name || r.RaftID != m.Member) {
-				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.ID, m.Machine.Name, name)
-			}
+func checkSamePlaces(own, theirs *topology.Cluster, machine string) error {
+	for _, m := range own.Processes() {
+		if r := theirs.Replica(m.ID); isReplica(m) && (r == nil || r.Machine.Name != m.Machine.Name || r.RaftID != m.Member) {
+			return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.ID, m.Machine.Name, machine)
 		}
 	}
 	return nil
+}
+
+// epochs returns those of the logs that can be read here, or else 0.
+func (s *site) epochs() (all []uint64) {
+	for _, r := range s.ownReplicas() {
+		if history, err := wal.PeekHistory(disk.OS(), s.dir.dataDir(r.ID), s.identity(r.Process())); err == nil {
+			all = append(all, history.Epoch)
+		}
+	}
+	if len(all) == 0 {
+		return []uint64{0}
+	}
+	return all
 }

@@ -1,22 +1,16 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
-	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
-	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // movedSuffix marks the files of a leaver that stay in data/, since that is a disk of its own.
@@ -44,7 +38,7 @@ func (s *site) setAsideLeavers(oldCopies []string) error {
 			return err
 		}
 	}
-	return errors.Join(disk.OS().SyncDir(s.dir.path("data")), s.forgetLeaversCaps())
+	return disk.OS().SyncDir(s.dir.path("data"))
 }
 
 // ownerOf returns the member whose log is in a folder. The shard is nil if that holds no log of this cluster.
@@ -69,69 +63,6 @@ func (d dir) setAsideForGood(id string) error {
 	return os.Rename(d.dataDir(id), d.dataDir(fmt.Sprintf("%s.%d.old", id, time.Now().UnixNano())))
 }
 
-// forgetLeaversCaps keeps a router that comes back from bringing caps that were lifted meanwhile.
-func (s *site) forgetLeaversCaps() error {
-	entries, err := os.ReadDir(s.dir.path("run"))
-	for _, entry := range entries {
-		id, isCaps := strings.CutSuffix(entry.Name(), quota.CapsSuffix)
-		if r := s.cluster.Router(id); isCaps && (r == nil || !s.runs(r.Machine)) {
-			err = errors.Join(err, os.Remove(s.dir.path("run", entry.Name())))
-		}
-	}
-	return err
-}
-
-// deleteLeavers deletes the files that have been set aside, if their group proves that their member was removed.
-func (c asker) deleteLeavers(ctx context.Context) error {
-	d := c.site.dir
-	removed := func(folder string) bool { return c.wasRemoved(ctx, folder) }
-	return errors.Join(d.deleteIn(d.path("moved"), "", removed), d.deleteIn(d.path("data"), movedSuffix, removed))
-}
-
-// wasRemoved asks the leader, since a cluster file may be wrong. The leader of another lineage cannot say, as it may lack what the folder has.
-func (c asker) wasRemoved(ctx context.Context, folder string) bool {
-	owner, shard := c.site.ownerOf(folder)
-	if shard == nil {
-		return false
-	}
-	history, unread := wal.PeekHistory(disk.OS(), folder, owner)
-	ctx, cancel := context.WithTimeout(ctx, askAgain)
-	defer cancel()
-	_, report, err := c.Members(ctx, shard)
-	for !report.Settled && pause.For(ctx, askAgain/40) { // leadership may just have moved
-		_, report, err = c.Members(ctx, shard)
-	}
-	return unread == nil && err == nil && report.ProvesRemoval(owner.Replica) && (history.Name() == report.History || history == wal.History{})
-}
-
-// deleteIn deletes the folders with a suffix that may go, at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
-func (d dir) deleteIn(root, suffix string, mayGo func(folder string) bool) error {
-	leavers, err := os.ReadDir(root)
-	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool {
-		return !strings.HasSuffix(entry.Name(), suffix) || !mayGo(filepath.Join(root, entry.Name()))
-	})
-	if err != nil || len(leavers) == 0 {
-		return err
-	}
-	paced, err := disk.ForReplica(disk.Options{Dir: root, RunDir: d.path("run"), Bulk: true})
-	if err != nil {
-		return err
-	}
-	for _, leaver := range leavers {
-		top := filepath.Join(root, leaver.Name())
-		err := filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || !entry.Type().IsRegular() {
-				return err
-			}
-			return paced.Remove(name)
-		})
-		if err := errors.Join(err, os.RemoveAll(top)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (s *site) forgetWitness(m topology.Process) error {
 	return wal.RemoveMachineWitness(s.identity(m), s.dir.dataDir(m.ID))
 }
@@ -139,6 +70,8 @@ func (s *site) forgetWitness(m topology.Process) error {
 func (s *site) identity(m topology.Process) wal.Identity {
 	return wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: m.Member}
 }
+
+func (s *site) catalogIdentity() wal.Identity { return wal.Identity{Cluster: s.cluster.ID} }
 
 // Release frees the shared memory that a stopped cluster's directory has on
 // this machine. Call it before deleting the directory. If the cluster does run
@@ -148,7 +81,7 @@ func Release(path string) error {
 	if err != nil {
 		return err
 	}
-	err = disk.RemovePace(s.dir.path("run"), s.dir.path("data"))
+	err = errors.Join(disk.RemovePace(s.dir.path("run"), s.dir.path("data")), wal.RemoveMachineWitness(s.catalogIdentity(), string(s.dir)))
 	for _, m := range s.processes() {
 		if m.Kind == topology.ReplicaKind {
 			err = errors.Join(err, s.forgetWitness(m))

@@ -74,12 +74,12 @@ func checkOwnName(c *topology.Cluster, self *topology.Machine, resolve func(netw
 	return nil
 }
 
-func (s *site) checkPortsFree() error {
-	if err := checkOwnName(s.cluster, s.cluster.Machine(s.Machines[0]), net.ResolveIPAddr); err != nil {
-		return err
-	}
-	deadline := time.Now().Add(lockTimeout)
+func (l *Local) checkPortsFree() error {
+	s, deadline := &l.site, time.Now().Add(lockTimeout)
 	for _, m := range s.processes() {
+		if l.misplaced != "" || l.unconfirmed {
+			break
+		}
 		addresses := []string{m.AdminAddress}
 		if m.Kind == topology.ReplicaKind {
 			addresses = append(addresses, m.Shard.Member(m.Member).Address)
@@ -94,9 +94,9 @@ func (s *site) checkPortsFree() error {
 			}
 		}
 	}
-	for _, name := range s.Machines {
-		if err := awaitFree(s.cluster.Machine(name).AdminAddress, deadline); err != nil {
-			return fmt.Errorf("the supervisor of %s cannot have its port: %w", name, err)
+	for _, address := range l.addresses() {
+		if err := awaitFree(address, deadline); err != nil {
+			return fmt.Errorf("the supervisor cannot have its port: %w", err)
 		}
 	}
 	return nil

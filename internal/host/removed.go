@@ -1,21 +1,17 @@
 package host
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// A machine that a command has dropped keeps its certificate. So its name goes into the cluster's heritage,
+// A machine that a command has dropped keeps its certificate. So its name goes into the catalog,
 // and each supervisor lists those names in a file that its processes read with their certificates.
 const removedFile = "removed-machines"
 
@@ -25,13 +21,8 @@ const removedComment = "# A restore with this file shuts out the machines that h
 
 var removedLine = regexp.MustCompile("(?m)^" + regexp.QuoteMeta(removedComment) + "(.*)\n")
 
-// removed leaves out the machines that have been added again.
-func (s *site) removed() []string {
-	return slices.DeleteFunc(s.Heritage.Removals.Names(), func(name string) bool { return s.cluster.Machine(name) != nil })
-}
-
 func (s *site) saveRemoved() error {
-	names := s.removed()
+	names := s.Removed
 	if len(names) == 0 {
 		return os.RemoveAll(s.dir.path(removedFile))
 	}
@@ -41,22 +32,10 @@ func (s *site) saveRemoved() error {
 // namingRemoved returns a cluster file whose comment is current.
 func (s *site) namingRemoved(text []byte) []byte {
 	text = removedLine.ReplaceAll(text, nil)
-	if names := s.removed(); len(names) > 0 {
+	if names := s.Removed; len(names) > 0 {
 		return append(fmt.Appendln(nil, removedComment, strings.Join(names, " ")), text...)
 	}
 	return text
-}
-
-// updateRemovedComment changes nothing else in cluster.yaml, and does not create it.
-func (s *site) updateRemovedComment() error {
-	old, err := os.ReadFile(s.dir.clusterFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if text := s.namingRemoved(old); err == nil && !bytes.Equal(text, old) {
-		return s.dir.writeFile(s.dir.clusterFile(), text)
-	}
-	return err
 }
 
 // removedIn returns the machines that a file names as having left, in its setting or its comment.
@@ -68,24 +47,18 @@ func removedIn(c *topology.Cluster) []string {
 	return c.Removed
 }
 
-// keepCertificate takes the name in a member's own certificate off the list, as it must after a
-// rename, or if it shared the certificate of a machine that has left. The others hear of it when they next ask.
-func (l *Local) keepCertificate() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.cancel == nil || l.unconfirmed || l.dropped {
-		return nil
-	}
-	return l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Keeping(l.certificates.Name())})
-}
-
 // restoredRemovals adds to a backup's the machines that the own file names as removed, and those that it has lost since, if it is later.
-func restoredRemovals(own *topology.Cluster, o MachineOptions) adminapi.Removals {
+func restoredRemovals(own *topology.Cluster, o MachineOptions) []string {
+	names := slices.Concat(o.Removed, removedIn(own))
 	text, _ := os.ReadFile(o.Layout) // the founder says what is wrong with the backup
 	if saved, err := own.ParseLater(text); err == nil && saved.Generation < own.Generation {
-		return o.Removals.Dropping(saved, own).Adding(removedIn(own))
+		for _, m := range saved.Machines {
+			if own.MachineAt(m.AdminAddress) == nil { // one that only has a new name may keep its certificate
+				names = append(names, m.Name)
+			}
+		}
 	}
-	return o.Removals.Adding(removedIn(own))
+	return names
 }
 
 // openTrust returns the certificates with which a machine here serves.

@@ -6,11 +6,10 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func TestAMachinesFileNamesThoseThatItHasHeardToHaveLeft(t *testing.T) {
-	l := &Local{site: site{dir: dir(t.TempDir()), cluster: topology.Default(topology.DefaultPort), Rules: &rulebook{}}}
+	l := &Local{site: site{dir: dir(t.TempDir()), cluster: topology.Default(topology.DefaultPort)}}
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -21,7 +20,7 @@ func TestAMachinesFileNamesThoseThatItHasHeardToHaveLeft(t *testing.T) {
 		t.Helper()
 		own, err := topology.Load(l.dir.clusterFile())
 		must(err)
-		if got := restoredRemovals(own, MachineOptions{}).Names(); !slices.Equal(got, want) || !own.SameLayout(l.cluster) {
+		if got := restoredRemovals(own, MachineOptions{}); !slices.Equal(got, want) || !own.SameLayout(l.cluster) {
 			text, _ := os.ReadFile(own.Path)
 			t.Fatalf("a restore would shut out %q, want %q, by the file\n%s", got, want, text)
 		}
@@ -29,12 +28,8 @@ func TestAMachinesFileNamesThoseThatItHasHeardToHaveLeft(t *testing.T) {
 	must(l.dir.create())
 	must(l.save())
 	expect()
-	must(l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Adding([]string{"x", "y", l.cluster.Machines[0].Name})}))
-	expect("x", "y")
-	must(l.save())
-	expect("x", "y")
-	must(l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Keeping("x")}))
-	expect("y")
-	must(l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Keeping("y")}))
-	expect()
+	for _, l.Removed = range [][]string{{"x", "y"}, {"y"}, nil} {
+		must(l.save())
+		expect(l.Removed...)
+	}
 }

@@ -11,7 +11,7 @@ import (
 
 func TestAnEmptyRuleThatAnEarlierBuildSavedLoads(t *testing.T) {
 	rules := access.Config{Rules: []access.Rule{{}, {Prefix: "/secret/", Deny: true}}}
-	s := &site{dir: dir(t.TempDir()), cluster: topology.Default(topology.DefaultPort), Rules: &rulebook{Cluster: rules}}
+	s := &site{dir: dir(t.TempDir()), cluster: topology.Default(topology.DefaultPort).WithAdmission(rules)}
 	s.Machines = []string{s.cluster.Machines[0].Name}
 	must := func(err error) {
 		t.Helper()

@@ -2,10 +2,12 @@ package host
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"runtime"
@@ -17,6 +19,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/clerk"
 	"example.com/keyspace.git/internal/host/pulse"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -35,33 +38,37 @@ const (
 // Local is the running processes of one directory.
 type Local struct {
 	log      *slog.Logger
-	config   string // the user's cluster file, if any
+	config   string            // the user's cluster file, if any
+	own      *topology.Cluster // that file as it was at the start, with the tls section that counts here
+	address  string            // at which the supervisor listens
 	restart  bool
 	outlive  bool
 	insecure bool // plaintext may go beyond loopback
 	whole    bool // the whole cluster runs here, so its layout is fixed
 
-	changing commandLock // an operator's command holds the cluster's lock here
-	tasks    sync.WaitGroup
-	offered  atomic.Pointer[adminapi.MachineFile] // a file that another machine says is later
+	certificates *trust.Store // with which the supervisor serves; nil without TLS
+	client       *adminapi.Client
+	clerk        *clerk.Clerk
+	claims       chan string // see noteClaim
+	tidier       tidier
+	tasks        sync.WaitGroup
+	standing     atomic.Pointer[standing]
 
-	// mu is held across each whole start, stop or change. It guards site.cluster and the fields below.
+	// mu is held across each whole start, stop or change. It guards the fields below.
 	mu sync.Mutex
 	site
-	dropped    bool     // the cluster's file lacks this machine, so it runs nothing
-	unbriefed  bool     // see briefing.go
-	doubt      string   // why it last could not take the cluster's file
-	sittingOut []string // see lone.go
-	oldCopies  []string // those of them that their shard is known to have outgrown
-	workers    map[string]*worker
-	held       []io.Closer        // locks, reservations and servers, kept until Stop
-	cancel     context.CancelFunc // ends the tasks; nil unless processes are running
-
-	certificates *trust.Store // with which the supervisor serves; nil without TLS
+	bars
+	listening, stopped bool
+	workers            map[string]*worker
+	held               []io.Closer        // locks, reservations and servers, kept until Stop
+	cancel             context.CancelFunc // ends the tasks
 }
 
 // A worker keeps one process running.
 type worker struct {
+	revision uint64 // of the catalog, when it began
+	began    time.Time
+
 	cancel context.CancelFunc // no more starts
 	done   chan struct{}      // its last child has ended
 	child  atomic.Pointer[os.Process]
@@ -75,14 +82,16 @@ func (l *Local) Stop() {
 	defer l.tasks.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cancel != nil {
+	if l.listening && !l.stopped {
+		l.clerk.EndAbandonedHold()
 		l.cancel()
 		l.stopInOrder(l.processes())
+		l.client.Close()
 	}
 	for _, closer := range slices.Backward(l.held) {
 		_ = closer.Close() // a lock or a listener: nothing to lose
 	}
-	l.cancel, l.held = nil, nil
+	l.stopped, l.held = true, nil
 }
 
 func (l *Local) supervise() error {
@@ -90,45 +99,67 @@ func (l *Local) supervise() error {
 	defer l.mu.Unlock()
 	var ctx context.Context
 	ctx, l.cancel = context.WithCancel(context.Background())
-	if err := l.serveControl(ctx); err != nil {
+	l.listening = true
+	sittingOut := l.mustSitOut()
+	if sittingOut {
+		l.clerk.StandBack(forever)
+	}
+	if err := l.serveControl(); err != nil {
 		return err
 	}
 	l.startMissing()
+	l.tasks.Go(func() { l.certificates.Watch(ctx, l.log) })
+	l.tasks.Go(func() { l.clerk.Run(ctx) })
+	l.tasks.Go(func() { l.followCatalog(ctx) })
+	l.tasks.Go(func() { l.keepTidy(ctx) })
 	if !l.whole {
-		l.tasks.Go(func() { l.keepLearning(ctx) })
+		l.tasks.Go(func() { l.keepAsking(ctx, sittingOut) })
 		l.tasks.Go(func() { l.keepVouching(ctx) })
-	}
-	if l.unbriefed {
-		l.tasks.Go(func() { l.awaitBriefing(ctx) })
-	}
-	if l.config != "" {
+	} else if l.config != "" {
 		l.tasks.Go(func() { l.followAdmissionRules(ctx) })
 	}
 	return nil
 }
 
-// startMissing gives a worker to every process that the site may run.
-func (l *Local) startMissing() {
-	for _, m := range l.processes() {
-		barred := l.dropped || !isReplica(m) && l.unbriefed ||
-			isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID) || slices.Contains(l.Renumbered, m.ID))
-		if l.workers[m.ID] == nil && !barred {
-			ctx, cancel := context.WithCancel(context.Background())
-			w := &worker{cancel: cancel, done: make(chan struct{})}
-			l.workers[m.ID] = w
-			go l.keepRunning(ctx, w, m)
-		}
+// update makes a change under the lock, and starts what that has freed.
+func (l *Local) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.stopped {
+		change()
+		l.startMissing()
 	}
 }
 
-func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) {
+// startMissing gives a worker to every process that the site may run, and publishes the machine's standing.
+func (l *Local) startMissing() {
+	var waits string
+	for _, m := range l.processes() {
+		switch why := l.barred(m); {
+		case l.workers[m.ID] != nil || !l.listening:
+		case why != "":
+			waits = why
+		default:
+			ctx, cancel := context.WithCancel(context.Background())
+			w := &worker{revision: l.taken.Revision, began: time.Now(), cancel: cancel, done: make(chan struct{})}
+			l.workers[m.ID] = w
+			go l.keepRunning(ctx, w, m, l.site)
+		}
+	}
+	now := &standing{bars: l.bars, site: l.site, waits: cmp.Or(l.misplaced, waits), workers: maps.Clone(l.workers), stale: make(chan struct{})}
+	if before := l.standing.Swap(now); before != nil {
+		close(before.stale)
+	}
+}
+
+func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process, s site) {
 	defer close(w.done)
 	// Linux ties a child's parent-death signal to the thread that started it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for delay := shortestRestart; ; {
 		started := time.Now()
-		err := l.runOnce(ctx, w, m)
+		err := l.runOnce(ctx, w, m, &s)
 		if ctx.Err() != nil {
 			return
 		}
@@ -138,8 +169,8 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) 
 		} else {
 			delay = shortestRestart
 		}
-		l.log.Warn("process ended", "id", m.ID, "cause", err, "said", l.dir.lastWords(m.ID))
-		for waiting := true; waiting; waiting = l.dir.pid(m.ID) != 0 { // a copy may have been started by hand
+		l.log.Warn("process ended", "id", m.ID, "cause", err, "said", s.dir.lastWords(m.ID))
+		for waiting := true; waiting; waiting = s.dir.pid(m.ID) != 0 { // a copy may have been started by hand
 			if !l.restart || !pause.For(ctx, delay) {
 				return
 			}
@@ -148,13 +179,13 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) 
 }
 
 // runOnce runs a process to its end. It watches a router until ctx ends.
-func (l *Local) runOnce(ctx context.Context, w *worker, m topology.Process) error {
-	stderr, err := l.dir.openStderr(m.ID)
+func (l *Local) runOnce(ctx context.Context, w *worker, m topology.Process, s *site) error {
+	stderr, err := s.dir.openStderr(m.ID)
 	if err != nil {
 		return err
 	}
 	defer stderr.Close()
-	argv := l.argv(m)
+	argv := s.argv(m)
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = stderr, stderr
 	if !l.outlive {

@@ -68,7 +68,7 @@ func (d dir) checkReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, err := s.client()
+	client, err := s.openClient()
 	if err != nil {
 		return err
 	}

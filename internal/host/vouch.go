@@ -20,10 +20,8 @@ const (
 func (l *Local) keepVouching(ctx context.Context) {
 	waited := map[string]int{} // looks in a row that found a replica recovering
 	for pause.For(ctx, vouchLook) {
-		l.mu.Lock()
-		now := l.site
-		l.mu.Unlock()
-		if now.cluster.DisksNeverRolledBack {
+		if now := l.standing.Load().site; now.cluster.DisksNeverRolledBack {
+			_ = l.clerk.Vouch() // or at the next look
 			waited = l.vouchForWaiting(ctx, &now, waited)
 		}
 	}
@@ -31,11 +29,6 @@ func (l *Local) keepVouching(ctx context.Context) {
 
 // vouchForWaiting takes one look, and returns the counts for the next.
 func (l *Local) vouchForWaiting(ctx context.Context, now *site, waited map[string]int) map[string]int {
-	client, err := now.client()
-	if err != nil {
-		return nil // the replicas have the same certificates, and report that
-	}
-	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	waiting := map[string]int{}
@@ -44,11 +37,11 @@ func (l *Local) vouchForWaiting(ctx context.Context, now *site, waited map[strin
 	for _, r := range now.ownReplicas() {
 		asking.Go(func() {
 			var status replica.Status
-			if client.Get(ctx, r.AdminAddress, "/status", &status) != nil || status.ID != r.ID || status.Current() || status.LogClosed {
+			if l.client.Get(ctx, r.AdminAddress, "/status", &status) != nil || status.ID != r.ID || status.Current() || status.LogClosed {
 				return
 			}
 			if waited[r.ID] >= vouchAfter {
-				_ = client.Post(ctx, r.AdminAddress, "/vouch", nil, nil) // it logs a success, and its status says what else it waits for
+				_ = l.client.Post(ctx, r.AdminAddress, "/vouch", nil, nil) // it logs a success, and its status says what else it waits for
 			}
 			mu.Lock()
 			defer mu.Unlock()

@@ -92,7 +92,8 @@ func (c *core) admitPeer(h link.Hello, certificate string, hangUp func()) (p *pe
 }
 
 func (c *core) keepConnected(p *peer) {
-	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLSTo(c.Cluster.PassesFor(p.Replica)), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+	refused := func(err error) { c.Log.Error("cannot connect to a replica", "address", p.Address, "error", err) }
+	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLSTo(c.Cluster.PassesFor(p.Replica)), c.hello(p.Replica, link.Raft), refused, func(conn *link.Conn) {
 		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
 		defer c.versions.hold(conn.Version, conn.Close)()
 		if c.versions.check(conn.Version) != nil {

@@ -35,6 +35,7 @@ import (
 	"example.com/keyspace.git/internal/router/doorman"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardclient"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -49,7 +50,7 @@ const (
 type Options struct {
 	Cluster *topology.Cluster
 	ID      string
-	Caller  string       // see shardclient.Options
+	Tenure  shardclient.Tenure
 	RunDir  string       // for files that outlive the process
 	Trust   *trust.Store // nil for plaintext
 	Log     *slog.Logger
@@ -67,7 +68,8 @@ type Options struct {
 type router struct {
 	cluster             *topology.Cluster
 	self                *topology.Router
-	caller, runDir      string
+	tenure              shardclient.Tenure
+	runDir              string
 	log                 *slog.Logger
 	admin               http.Handler
 	clusterID, memberID uint64
@@ -153,7 +155,7 @@ func newRouter(o Options) (*router, error) {
 	}
 	r := &router{
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, trust: o.Trust, scheme: "http://",
-		caller: o.Caller, runDir: o.RunDir,
+		tenure: o.Tenure, runDir: o.RunDir,
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),

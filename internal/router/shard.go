@@ -102,7 +102,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s.groups = map[string]*shardclient.Client{}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		s.groups[group.Name] = shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: group, Caller: r.caller, Trust: store, Log: r.log.With("shard", group.Name),
+			Cluster: r.cluster, Shard: group, Tenure: r.tenure, Trust: store, Log: r.log.With("shard", group.Name),
 		})
 		return s.groups[group.Name]
 	})

@@ -42,7 +42,7 @@ func (r *router) reachUnserved(planned *topology.Shard) *shard {
 	}
 	if u.shards[planned] == nil {
 		u.shards[planned] = &shard{Shard: planned, router: r, client: shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: planned, Caller: r.caller, Trust: r.trust, Log: r.log.With("shard", planned.Name), RestAfter: unservedRestsAfter, Keyless: true,
+			Cluster: r.cluster, Shard: planned, Tenure: r.tenure, Trust: r.trust, Log: r.log.With("shard", planned.Name), RestAfter: unservedRestsAfter, Keyless: true,
 		})}
 	}
 	return u.shards[planned]

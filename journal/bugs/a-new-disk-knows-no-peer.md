@@ -18,3 +18,5 @@ and its router gives the restored cluster's clients old values and takes writes 
 `status` used to advise only `--init` here, and now names `keyspace apply` first.
 
 **Test.** `TestAWipedMachineWhoseFileNamesNoLivingPeer`, marked as a known bug, is the first run. `TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind` is the second.
+
+**Fixed** by [the catalog](../the-catalog.md), whose leader claims the machine.

@@ -49,3 +49,5 @@ We did not have a refused router end itself: a replica that a restore has left b
 **Still open.** A dropped router that is paused or cut off during the `apply` looks like a stopped one, and can later read from a replica that lacks the file. The first of those tests marks this.
 
 With TLS, that missed [the router of a machine whose certificate is shut out](a-shut-out-router-goes-unseen.md).
+
+**Closed.** With a lineage in the refusal, [a refused router does end itself](../commands-on-the-catalog.md#a-router-that-has-been-dropped).

@@ -30,3 +30,5 @@ A machine that is restored alone into a cluster of a later generation does not c
 
 **Limits**, by reading. Epochs go by the clock, so this rests on what a restore's revisions rest on: see [the slow clock](restore-with-a-slow-clock.md).
 A machine without logs has no epoch until one restored machine has answered it. If it hears only machines that were left behind, and its own file names them, nothing tells it of the restore.
+
+[The catalog](../the-catalog.md) has since replaced these rules with lineages.

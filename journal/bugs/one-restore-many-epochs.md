@@ -71,3 +71,5 @@ Shards that were split off are no witnesses, so a recovery of all the others by 
 A split of [a listed prefix](a-split-prefix-bars-a-restore.md) still barred such a restore.
 
 A restore makes every replica of its machine, so it is refused where one of those belongs to a shard that runs. A shard whose only replica was there cannot be restored alone. `TestALoneReplicaIsRestoredBesideOneOfAShardThatRuns` marks it.
+
+[The catalog](../the-catalog.md) has since given each restore one name, so their rules no longer mix.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +18,6 @@ const (
 	capBurst     = time.Second
 	capRetryHint = 5 * time.Second
 )
-
-// CapsSuffix follows a router's ID in the name of the file in which it keeps its caps.
-const CapsSuffix = ".caps"
 
 // A Cap is an operator's limit on one namespace's puts.
 type Cap struct {
@@ -52,16 +48,13 @@ func CheckNamespace(name string) error {
 
 // Caps enforces caps in one router.
 type Caps struct {
-	routers int
-
-	mu          sync.Mutex // for writers
+	routers     int
 	byNamespace atomic.Pointer[map[string][]*activeCap]
 }
 
 type activeCap struct {
-	Cap
-	until time.Time
-	next  atomic.Int64 // when the rate would allow the next put, counted back from until
+	TimedCap
+	next atomic.Int64 // when the rate would allow the next put, counted back from Until
 }
 
 // NewCaps returns the caps of one of several routers, which each allow an equal part of a rate.
@@ -71,30 +64,20 @@ func NewCaps(routers int) *Caps {
 	return c
 }
 
-// Set adds a cap, or replaces or lifts the one on the same namespace and shard.
-func (c *Caps) Set(now time.Time, limit Cap) error {
-	if err := limit.Validate(); err != nil {
-		return err
+// Follow puts a ledger's caps in force, and no others. One that has not changed goes on at its pace.
+func (c *Caps) Follow(ledger Ledger) {
+	before, after := *c.byNamespace.Load(), map[string][]*activeCap{}
+	for _, limit := range ledger {
+		a := &activeCap{TimedCap: limit}
+		a.next.Store(int64(time.Since(limit.Until)))
+		for _, old := range before[limit.Namespace] {
+			if old.Cap == limit.Cap && old.Until.Equal(limit.Until) {
+				a = old
+			}
+		}
+		after[limit.Namespace] = append(after[limit.Namespace], a)
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	caps := slices.DeleteFunc(c.active(now), func(a *activeCap) bool {
-		return a.Namespace == limit.Namespace && a.Shard == limit.Shard
-	})
-	if limit.For > 0 {
-		added := &activeCap{Cap: limit, until: now.Add(limit.For)}
-		added.next.Store(int64(-limit.For))
-		caps = append(caps, added)
-	}
-	if len(caps) > maxCaps {
-		return errors.New("a thousand caps are in force already: lift one first")
-	}
-	byNamespace := map[string][]*activeCap{}
-	for _, a := range caps {
-		byNamespace[a.Namespace] = append(byNamespace[a.Namespace], a)
-	}
-	c.byNamespace.Store(&byNamespace)
-	return nil
+	c.byNamespace.Store(&after)
 }
 
 // List returns the caps in force, each with the time that it has left.
@@ -102,7 +85,7 @@ func (c *Caps) List(now time.Time) []Cap {
 	var caps []Cap
 	for _, a := range c.active(now) {
 		limit := a.Cap
-		limit.For = a.until.Sub(now)
+		limit.For = a.Until.Sub(now)
 		caps = append(caps, limit)
 	}
 	slices.SortFunc(caps, func(a, b Cap) int {
@@ -114,7 +97,7 @@ func (c *Caps) List(now time.Time) []Cap {
 func (c *Caps) active(now time.Time) (caps []*activeCap) {
 	for _, all := range *c.byNamespace.Load() {
 		for _, a := range all {
-			if now.Before(a.until) {
+			if now.Before(a.Until) {
 				caps = append(caps, a)
 			}
 		}
@@ -137,7 +120,7 @@ func (c *Caps) Allow(shard string, vital bool, key []byte) (retryAfter time.Dura
 }
 
 func (a *activeCap) take(routers int) bool {
-	now := int64(time.Since(a.until))
+	now := int64(time.Since(a.Until))
 	if now >= 0 {
 		return true
 	}

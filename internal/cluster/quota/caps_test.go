@@ -9,10 +9,13 @@ import (
 func TestCaps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caps := NewCaps(2)
+		var ledger Ledger
 		set := func(limit Cap) {
-			if err := caps.Set(time.Now(), limit); err != nil {
+			var err error
+			if ledger, err = ledger.With(time.Now(), limit); err != nil {
 				t.Fatal(err)
 			}
+			caps.Follow(ledger)
 		}
 		expect := func(want int, shard string, vital bool, key string) {
 			t.Helper()
@@ -48,7 +51,7 @@ func TestCaps(t *testing.T) {
 			t.Errorf("caps left: %+v", left)
 		}
 		for _, bad := range []Cap{{}, {Namespace: "a/b"}, {Namespace: "a", PerSecond: -1}, {Namespace: "a", For: 1000 * time.Hour}} {
-			if caps.Set(time.Now(), bad) == nil {
+			if _, err := ledger.With(time.Now(), bad); err == nil {
 				t.Errorf("%+v was accepted", bad)
 			}
 		}

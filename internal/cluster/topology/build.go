@@ -44,6 +44,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		local.override(&s.file)
 	}
 	if s.TLS != nil {
+		s.TLS = new(*s.TLS) // other clusters may have it too
 		if err := s.TLS.Resolve(dir); err != nil {
 			return nil, s.errorf(path{"tls"}, "tls: %w", err)
 		}
@@ -66,7 +67,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		routers:               map[string]*Router{},
 		machines:              map[string]*Machine{},
 	}}
-	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.addLanes, b.place, b.enrol} {
+	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.addLanes, b.place, b.enrol, b.index} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -66,29 +66,16 @@ func (c *Cluster) CheckMoves(before *Cluster) error {
 	return nil
 }
 
-// FirstRelocated names a replica that c has on another machine and at another address than before did, or adds to a shard, or returns "".
-func (c *Cluster) FirstRelocated(before *Cluster) string {
-	for _, shard := range c.Shards {
-		for _, r := range shard.Replicas {
-			old := before.Replica(r.ID)
-			if old == nil && before.Shard(shard.Name) != nil || old != nil && old.Machine.Name != r.Machine.Name && old.Address != r.Address {
-				return r.ID
-			}
-		}
-	}
-	return ""
-}
-
 // Readdressed returns the replicas whose member c has at another address than before did.
-func (c *Cluster) Readdressed(before *Cluster) (ids []string) {
+func (c *Cluster) Readdressed(before *Cluster) (moved []*Replica) {
 	for _, shard := range c.Shards {
 		for _, r := range shard.Replicas {
 			if old := before.Same(r); old != nil && old.Address != r.Address {
-				ids = append(ids, r.ID)
+				moved = append(moved, r)
 			}
 		}
 	}
-	return ids
+	return moved
 }
 
 // CheckPorts reports a process that c gives a port which a router has in before, and keeps until it is restarted.

@@ -69,6 +69,7 @@ type Cluster struct {
 	replicas map[string]*Replica
 	routers  map[string]*Router
 	machines map[string]*Machine
+	atHost   map[string][]Process
 }
 
 // A Machine is one failure domain, run by one host process.
@@ -110,6 +111,8 @@ type Shard struct {
 	Stripes []*Shard
 	Whole   *Shard
 	Stripe  int
+	// StripesPerMachine is how many of its stripes a machine that has any holds, on average.
+	StripesPerMachine float64
 
 	// Split is as the file had it; see PendingCutover.
 	Split SplitState
@@ -171,6 +174,26 @@ func (c *Cluster) Router(id string) *Router { return c.routers[id] }
 
 // Machine returns the machine with that name, or nil.
 func (c *Cluster) Machine(name string) *Machine { return c.machines[name] }
+
+// MachineNames returns the names of all machines.
+func (c *Cluster) MachineNames() []string {
+	names := make([]string, len(c.Machines))
+	for i, m := range c.Machines {
+		names[i] = m.Name
+	}
+	return names
+}
+
+// Stores returns the machines that have a replica.
+func (c *Cluster) Stores() []*Machine {
+	holds := map[*Machine]bool{}
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			holds[r.Machine] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return !holds[m] })
+}
 
 // Endpoints returns the addresses of a shard's ports, or of the unified ports for nil.
 func (c *Cluster) Endpoints(shard *Shard) []string {

@@ -3,10 +3,13 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // An Edit changes a planned cluster file, whose top-level mapping is top and which loads as c.
@@ -90,6 +93,27 @@ func SetRemoved(names []string) Edit {
 			return nil
 		}
 		return set(top, "removed", left, "Machines that have left. A cluster that is restored with this file refuses their certificates.")
+	}
+}
+
+// A NewMachine is what a machine says of itself when it joins. Zero values stand for the defaults.
+type NewMachine struct {
+	Name, Address, Zone, Runs string
+	Supervisor                string // the address at which that listens already
+}
+
+// AddMachine adds a machine with nothing placed on it, unless the file has it.
+func AddMachine(m NewMachine) Edit {
+	return func(top *yaml.Node, c *Cluster) error {
+		if c.Machine(m.Name) != nil {
+			return nil
+		}
+		places := maps.Clone(c.file.Placement)
+		if m.Supervisor != "" {
+			places[hostListener(m.Name)] = pinOf(roster.Place{Machine: m.Name, Address: m.Supervisor})
+		}
+		added := machineEntry{Name: m.Name, Address: m.Address, Zone: m.Zone, Runs: m.Runs}
+		return cmp.Or(set(top, "machines", append(slices.Clip(c.file.Machines), added), ""), set(top, "placement", places, ""))
 	}
 }
 

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -150,8 +151,9 @@ var decoderWords = []struct {
 type author int
 
 const (
-	byHand  author = iota
-	byBuild        // this one or an earlier one, which saved {deny: false} as {}
+	byHand       author = iota
+	byHandBefore        // for an earlier build, which took a blank rule
+	byBuild             // this one or an earlier one, which saved {deny: false} as {}
 )
 
 func decode(text []byte, by author) (*source, error) {
@@ -162,11 +164,8 @@ func decode(text []byte, by author) (*source, error) {
 	if errors.Is(err, io.EOF) {
 		return nil, errors.New("line 1: the file has no settings")
 	}
-	if err == nil {
-		err = errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder))
-	}
-	if err == nil {
-		err = checkEntries(&s.root)
+	if err == nil && by != byBuild { // a build's file has none of these mistakes, and every process of the cluster reads it
+		err = cmp.Or(errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder)), checkEntries(&s.root))
 	}
 	if err == nil && by == byHand {
 		err = s.checkBlanks()

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // DefaultPort is the first port of every machine unless the file says otherwise.
@@ -30,6 +30,9 @@ func NewID() string { return strings.ToLower(rand.Text()) }
 
 // Load reads a cluster file. An error names the file, the line and the cause.
 func Load(name string) (*Cluster, error) { return load(name, byHand, nil) }
+
+// LoadUsed is Load for a file that a machine has run with. It may keep a blank rule that an earlier build took.
+func LoadUsed(name string) (*Cluster, error) { return load(name, byHandBefore, nil) }
 
 // LoadSaved is Load for a file that Encode wrote, in this build or an earlier one.
 func LoadSaved(name string) (*Cluster, error) { return load(name, byBuild, nil) }
@@ -134,22 +137,24 @@ func (c *Cluster) CheckAdmission(rules access.Config) error {
 	return (&source{file: c.WithAdmission(rules).file}).checkAdmission()
 }
 
-// WithTLSOf returns c with the tls section of own. If own has none, c keeps what it has.
+// TLSOf returns the certificate files of a machine, which the file need not list. It is nil in a plaintext cluster.
+func (c *Cluster) TLSOf(machine string) *trust.Config { return c.file.TLS.ForMachine(machine) }
+
+// WithTLSOf returns c with the tls section of own, whose paths mean something only on the machine that read them.
 func (c *Cluster) WithTLSOf(own *Cluster) (*Cluster, error) {
-	text, err := c.Encode()
-	if err != nil || own.file.TLS == nil {
-		return c, err
-	}
-	s, err := decode(text, byBuild)
-	if err != nil {
-		return nil, err
-	}
-	s.TLS = own.file.TLS
-	changed, err := build(s, "", nil)
+	changed, err := own.securing(&source{file: c.file})
 	if err == nil {
 		changed.Path = c.Path
 	}
 	return changed, err
+}
+
+// securing builds s with c's tls section. To turn TLS off gives up rules that name clients, for c's own.
+func (c *Cluster) securing(s *source) (*Cluster, error) {
+	if s.TLS = c.file.TLS; s.TLS == nil && s.checkAdmission() != nil {
+		s.Admission = c.Admission
+	}
+	return build(s, "", nil)
 }
 
 // WithGeneration returns a copy of c with another generation.
@@ -159,8 +164,7 @@ func (c *Cluster) WithGeneration(generation int) *Cluster {
 	return &changed
 }
 
-// ParseLater reads another file of c's cluster. It keeps c's
-// tls section, whose paths mean something only on the machine that read them.
+// ParseLater reads another file of c's cluster, with c's tls section.
 func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
 	s, err := decode(text, byBuild)
 	switch {
@@ -168,21 +172,8 @@ func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
 		return nil, err
 	case s.ID != c.ID:
 		return nil, fmt.Errorf("this is the cluster with id %s, and the file's id is %q", c.ID, s.ID)
-	case (s.TLS == nil) != (c.file.TLS == nil):
-		return nil, errors.New("TLS cannot be turned on or off while the cluster runs")
 	}
-	s.TLS = c.file.TLS
-	return build(s, "", nil)
-}
-
-// ParseSuccessor is ParseLater for a file that is to take the place of c's. If it is
-// more than one generation ahead, the machines that took the steps between have checked them.
-func (c *Cluster) ParseSuccessor(text []byte) (*Cluster, error) {
-	next, err := c.ParseLater(text)
-	if err != nil || next.Generation > c.Generation+1 {
-		return next, err
-	}
-	return next, next.CheckChange(c)
+	return c.securing(s)
 }
 
 // SameLayout reports whether two files agree on all but their generation and TLS paths.

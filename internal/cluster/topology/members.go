@@ -13,7 +13,7 @@ import (
 )
 
 // A file's placement says where replicas are wanted, and each group's log says which members it has.
-// Commands copy the second into the file, as `members` and `moving`, so that machines know what to run.
+// The controller copies the second into the file, as `members` and `moving`, so that machines know what to run.
 
 // moving is how the groups' members differ from the placement, in the middle of a change.
 type moving struct {
@@ -29,6 +29,11 @@ type leaver struct {
 
 // Unsettled reports whether some group's members are not yet where the placement wants them.
 func (c *Cluster) Unsettled() bool { return len(c.file.Moving.Awaited)+len(c.file.Moving.Leaving) > 0 }
+
+// Settled reports whether the group's members are where the placement wants them.
+func (s *Shard) Settled() bool {
+	return len(s.Replicas) == len(s.Wanted) && findReplica(s.Replicas, func(r *Replica) bool { return r.Leaving }) == nil
+}
 
 // Place returns where the replica runs.
 func (r *Replica) Place() roster.Place {
@@ -193,13 +198,30 @@ func (c *Cluster) Toward(target *Cluster) (*Cluster, error) {
 	f := target.file
 	f.Machines, f.Placement = slices.Clone(f.Machines), maps.Clone(f.Placement)
 	for _, m := range c.file.Machines {
-		if target.machines[m.Name] == nil {
+		if target.machines[m.Name] == nil && !c.isRenamedIn(target, m.Name) {
 			m.Apiserver = false // target has no routers there
 			f.Machines = append(f.Machines, m)
 			f.Placement[hostListener(m.Name)] = c.file.Placement[hostListener(m.Name)]
 		}
 	}
 	return target.withMembers(f, func(s *Shard) []roster.Member { return target.membersIn(c, s) })
+}
+
+// isRenamedIn reports whether target has a new machine at the address of one that it lacks.
+func (c *Cluster) isRenamedIn(target *Cluster, name string) bool {
+	successor := target.MachineAt(c.machines[name].AdminAddress)
+	return successor != nil && c.machines[successor.Name] == nil
+}
+
+// Without returns c without some machines that have no process left.
+func (c *Cluster) Without(names []string) (*Cluster, error) {
+	f := c.file
+	f.Machines = slices.DeleteFunc(slices.Clone(f.Machines), func(m machineEntry) bool { return slices.Contains(names, m.Name) })
+	f.Placement = maps.Clone(f.Placement)
+	for _, name := range names {
+		delete(f.Placement, hostListener(name))
+	}
+	return build(&source{file: f}, "", nil)
 }
 
 // Arrived returns c with a member at each replica's place, and no other.

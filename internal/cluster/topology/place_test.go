@@ -174,8 +174,10 @@ func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if id := step.FirstRelocated(before); id != "" {
-			t.Fatalf("%s: the first step moved %s", name, id)
+		for _, shard := range before.Shards {
+			if !slices.Equal(step.Shard(shard.Name).Listed(), shard.Listed()) {
+				t.Fatalf("%s: the first step moved a replica of %s", name, shard.Name)
+			}
 		}
 		members := append(before.Shard("pods").Listed(), roster.Member{ID: 9, Place: target.Replica("pods-1").Place()})
 		if step, err = step.WithGroup("pods", members); err != nil {

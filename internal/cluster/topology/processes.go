@@ -1,5 +1,7 @@
 package topology
 
+import "slices"
+
 // A Kind is a kind of process, and the name of the command that runs it.
 type Kind string
 
@@ -28,6 +30,22 @@ func (r *Router) Process() Process {
 // Process returns what the replica has in common with a router.
 func (r *Replica) Process() Process {
 	return Process{ReplicaKind, r.ID, r.Shard.Class, r.Machine, r.AdminAddress, r.Shard, r.RaftID}
+}
+
+// ProcessesAt lists the processes of the machines that have one host name or address.
+func (c *Cluster) ProcessesAt(host string) []Process { return slices.Clone(c.atHost[host]) }
+
+// index prepares the answers that would otherwise take a look at every process.
+func (b *builder) index() error {
+	c := b.cluster
+	c.atHost = map[string][]Process{}
+	for _, p := range c.Processes() {
+		c.atHost[p.Machine.Host] = append(c.atHost[p.Machine.Host], p)
+	}
+	for _, s := range c.Shards {
+		s.StripesPerMachine = s.countStripesPerMachine()
+	}
+	return nil
 }
 
 // Processes lists every process of the cluster, routers first.

@@ -9,6 +9,11 @@ import (
 
 // SpreadStripes returns the edits that give machines with no replica their part of each striped shard. There are none if all have one.
 func (c *Cluster) SpreadStripes() []Edit {
+	return c.SpreadStripesTo(func(*Machine) bool { return true })
+}
+
+// SpreadStripesTo is SpreadStripes for some machines only.
+func (c *Cluster) SpreadStripesTo(takes func(*Machine) bool) []Edit {
 	busy := map[*Machine]bool{}
 	for _, r := range c.replicas {
 		busy[r.Machine] = true
@@ -16,7 +21,7 @@ func (c *Cluster) SpreadStripes() []Edit {
 	moves := map[*Replica]*Machine{}
 	for _, shard := range c.Shards {
 		if len(shard.Stripes) > 0 {
-			added := slices.DeleteFunc(slices.Clone(shard.candidates), func(m *Machine) bool { return busy[m] })
+			added := slices.DeleteFunc(slices.Clone(shard.candidates), func(m *Machine) bool { return busy[m] || !takes(m) })
 			for s := newSpread(shard, moves); s.moveOneTo(added); {
 			}
 		}

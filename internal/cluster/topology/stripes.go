@@ -72,8 +72,7 @@ func (b *builder) addStripes(at path, whole *Shard, stripes int, machines []*Mac
 	return nil
 }
 
-// StripesPerMachine returns how many of the shard's stripes a machine that has any holds, on average.
-func (s *Shard) StripesPerMachine() float64 {
+func (s *Shard) countStripesPerMachine() float64 {
 	machines := map[*Machine]bool{}
 	for _, stripe := range s.Stripes {
 		for _, r := range stripe.Replicas {

@@ -39,9 +39,9 @@ func readProtection(dir string) (hadTLS bool, rules access.Config, err error) {
 }
 
 // Removals returns the machines that a restore of the backup in dir must shut out.
-func Removals(dir string) adminapi.Removals {
+func Removals(dir string) []string {
 	manifest, _ := readManifest(dir) // Founder reports a failure
-	return manifest.Removals
+	return manifest.Removals.Names()
 }
 
 // runningRules returns rules that deny whatever a router or a machine with replicas does. The

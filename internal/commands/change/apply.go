@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -16,33 +17,31 @@ import (
 
 // ApplyOptions change how far Apply goes.
 type ApplyOptions struct {
-	DryRun    bool // only say what would change, and whether that would be refused
-	Force     bool // go on although budgets do not fit or clients would be cut off
-	OnlyMoves bool // the command is one that moves processes, and is not asked to apply rules
+	Command   string // as the operator gave it, for `keyspace status`
+	DryRun    bool   // only say what would change, and whether that would be refused
+	Force     bool   // go on although budgets do not fit or clients would be cut off
+	OnlyMoves bool   // the command is one that moves processes, and is not asked to apply rules
 }
 
 // A Stamp saves the target in the operator's file, with notes on the cluster that it was written for.
 type Stamp func(notes ...topology.Edit) error
 
-// Apply changes the running cluster until it is target. Before a machine gets a
-// new generation, and so before anything changes, it calls stamp to save target
-// with that generation: a file with an older one is refused.
+// Apply makes target the cluster's file, on condition that no other change has come since it was reviewed, and waits until
+// the cluster matches it. It calls stamp to save target with its new generation: a file with an older one is refused.
 func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluster, o ApplyOptions, stamp Stamp, out io.Writer) error {
-	s, err := begin(ctx, client, out)
-	if err != nil {
+	s := newSession(client, out)
+	err := s.look(ctx)
+	if errors.Is(err, adminapi.ErrOldSupervisors) {
+		return cmp.Or(s.checkOneProtocol(ctx), err)
+	} else if err != nil {
 		return err
 	}
-	defer s.lock.Close()
 	before := s.cluster
 	if target, err = target.Beside(before); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
 		return err
-	}
-	first, err := before.Toward(target)
-	if err != nil {
-		return fmt.Errorf("a step on the way is not possible: %w", err)
 	}
 	if err := s.review(ctx, target, o.Force); err != nil {
 		return err
@@ -51,31 +50,43 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		s.say("this was a dry run, and nothing has changed")
 		return nil
 	}
-	caps := s.gatherCaps(ctx)
-	edited, denying := s.editsToDrop(target), s.isDenying(target, o)
-	s.renew = denying && slices.ContainsFunc(target.Machines, func(m *topology.Machine) bool { return s.running[m.Name] == nil }) // for it to learn
-	// The first step moves no replica, and finishes a step that was interrupted.
-	if err := s.spread(ctx, first, stamp); err != nil {
-		return err
-	}
-	_ = s.passCaps(ctx, caps) // it is tried again at the end
-	if err := s.dropEdits(ctx, edited); err != nil {
-		return err
-	}
-	if err := s.moveAll(ctx, target, stamp); err != nil {
-		return err
-	}
-	if err := s.settle(ctx); err != nil {
-		return err
-	}
-	if err := s.passCaps(ctx, caps); err != nil {
-		s.say("%v", err)
-	}
-	if err := s.tidy(ctx); err != nil {
+	denying := s.isDenying(target, o)
+	if err := s.carryOut(ctx, target, adminapi.NewOperation(catalog.Apply, o.Command), stamp); err != nil {
 		return err
 	}
 	s.conclude(before)
 	return s.checkEnforced(ctx, before, denying)
+}
+
+func (s *session) carryOut(ctx context.Context, target *topology.Cluster, operation catalog.Operation, stamp Stamp) error {
+	text, err := target.WithGeneration(s.cluster.Generation).Encode()
+	if err != nil {
+		return err
+	}
+	state, err := s.catalog.Request(ctx, catalog.Request{Operation: operation, File: string(text)})
+	if err != nil {
+		return err
+	}
+	if err := s.take(state); err != nil {
+		return err
+	}
+	unsaved := stamp(s.notes()...)
+	if err = s.follow(ctx, operation); err == nil && s.state.File != state.File {
+		unsaved = stamp(s.notes()...)
+	}
+	if unsaved != nil {
+		unsaved = fmt.Errorf("the cluster has taken the change, but your file lacks it: use cluster.yaml from a machine's directory: %w", unsaved)
+	}
+	return errors.Join(err, unsaved)
+}
+
+// notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
+func (s *session) notes() []topology.Edit {
+	notes := []topology.Edit{topology.SetGeneration(s.cluster.Generation), topology.SetMembers(s.cluster)}
+	if s.client.Trust != nil {
+		notes = append(notes, topology.SetRemoved(s.state.Removed))
+	}
+	return notes
 }
 
 // review says what a change will do, and refuses one that would cause an outage.
@@ -109,25 +120,29 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 
 // checkTarget refuses what cannot be done, before anything has changed.
 func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o ApplyOptions) error {
-	if target.Generation < s.cluster.Generation {
+	first, err := s.cluster.Toward(target)
+	if target.Generation < s.cluster.Generation && (err != nil || !s.isAimingAt(target, first)) {
 		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
 			target.Generation, s.cluster.Generation)
 	}
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(target, o)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(s.rulesInForce(ctx), target, o)); err != nil {
 		return err
+	}
+	if err != nil {
+		return fmt.Errorf("a step on the way is not possible: %w", err)
 	}
 	for _, shard := range target.Shards {
 		for _, r := range shard.Replicas {
 			switch old := s.cluster.ReplicaOn(r.ID, r.Machine.Name); {
 			case old != nil && old.Address == r.Address:
 			case old != nil:
-				if err := s.checkNewAddress(ctx, old, r.Address); err != nil {
+				if err := s.checkNewAddress(ctx, old); err != nil {
 					return err
 				}
-			case s.running[r.Machine.Name] == nil:
+			case !s.runs(r.Machine.Name):
 				return fmt.Errorf("%s is to run on %s, which does not answer: start `keyspace host` there, without --init", r.ID, r.Machine.Name)
 			}
 		}
@@ -140,10 +155,17 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 	return nil
 }
 
+// isAimingAt reports whether the catalog has a target already, as after a command that was killed before it could save its file.
+func (s *session) isAimingAt(target, first *topology.Cluster) bool {
+	return first.SameLayout(s.cluster) && !slices.ContainsFunc(s.cluster.Machines, func(m *topology.Machine) bool {
+		return (target.Machine(m.Name) == nil) != slices.Contains(s.state.Departing, m.Name)
+	})
+}
+
 // checkNewAddress passes if a replica's machine is at a new address already: with its directory, or with a new one that the shard can afford.
-func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica, address string) error {
-	switch there := s.running[r.Machine.Name]; {
-	case there == nil || there.Replica(r.ID) == nil || there.Replica(r.ID).Address != address:
+func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica) error {
+	switch {
+	case !s.runs(r.Machine.Name):
 		return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
 	case !s.isNew(r.Machine.Name):
 		return nil
@@ -169,11 +191,15 @@ func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica, addr
 	return nil
 }
 
+func (s *session) isNew(machine string) bool {
+	return s.runs(machine) && s.supervisors[machine].IsNew()
+}
+
 // checkVoting passes once all of a shard's members vote, but for those with some IDs. It does not wait for a dead machine.
 func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except ...string) error {
 	patience := safeTimeout
 	if slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool {
-		return !slices.Contains(except, r.ID) && s.running[r.Machine.Name] == nil
+		return !slices.Contains(except, r.ID) && !s.runs(r.Machine.Name)
 	}) {
 		patience = 0
 	}
@@ -187,52 +213,10 @@ func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except
 	})
 }
 
-// settle restarts the processes whose settings have changed, and waits for every replica that runs to vote.
-func (s *session) settle(ctx context.Context) error {
-	down := func(r *topology.Replica) {
-		if s.running[r.Machine.Name] == nil { // or it may only just have been started, and complete waits for it
-			s.sayLeftOut(r)
-		}
-	}
-	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }, down); err != nil {
-		return err
-	}
-	for _, shard := range s.cluster.Shards {
-		if err := s.complete(ctx, shard); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// complete waits until each of a shard's replicas votes, unless its machine is down.
-func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
-	// A replica that was placed a moment ago may not be listening yet.
-	err := s.await(ctx, safeTimeout, func() error {
-		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if r.Role == adminapi.RoleDown && s.running[r.Machine] != nil {
-				return fmt.Errorf("%s is down: %s", r.ID, r.Problem)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.await(ctx, recoveryTimeout, func() error {
-		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if !r.Voting() && r.Role != adminapi.RoleDown {
-				return fmt.Errorf("%s is %s: %s", r.ID, r.Role, r.Problem)
-			}
-		}
-		return nil
-	})
-}
-
 func (s *session) conclude(before *topology.Cluster) {
 	for _, m := range s.cluster.Machines {
-		if s.running[m.Name] == nil {
-			s.say("%s does not answer and has an older file: it learns this one when it starts, or else run `keyspace apply` when it is back", m.Name)
+		if !s.runs(m.Name) {
+			s.say("%s does not answer: it takes this file when it is back", m.Name)
 		}
 	}
 	for _, r := range s.cluster.Routers {

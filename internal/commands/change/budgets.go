@@ -17,7 +17,7 @@ import (
 // sizes takes a machine that has not said its size to be like the first that has, or else like this one.
 func (s *session) sizes() (share.Sizes, error) {
 	sizes, err := share.LikeThisMachine()
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.running))) {
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.supervisors))) {
 		if size := s.supervisors[name].Size; size != (share.Size{}) {
 			sizes[name], sizes[""] = size, size
 		}

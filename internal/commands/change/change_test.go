@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
@@ -65,26 +64,10 @@ func TestADenialIsLiftedOnlyOnPurpose(t *testing.T) {
 		}
 		return c
 	}
-	s := session{out: io.Discard, cluster: parse(""), running: map[string]*topology.Cluster{"a": parse(""), "b": parse(denial)}}
+	s := session{out: io.Discard, cluster: parse(denial)}
 	for target, allowed := range map[string]bool{"": true, denial + change: true, change: false} {
-		if err := s.checkDenials(parse(target), ApplyOptions{}); (err == nil) != allowed {
+		if err := s.checkDenials(s.cluster.Admission, parse(target), ApplyOptions{}); (err == nil) != allowed {
 			t.Errorf("%q: %v", target, err)
 		}
-	}
-}
-
-func TestASplitTakesNoMachinesDenialAway(t *testing.T) {
-	open, err := topology.Parse([]byte("name: x\n"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	denial := access.Config{Rules: []access.Rule{{Prefix: "/secret/", Deny: true}}}
-	s := session{cluster: open, running: map[string]*topology.Cluster{"a": open, "b": open.WithAdmission(denial)}}
-	if s.checkDenialsStay() == nil {
-		t.Error("a denial that only b has for the cluster's was to be replaced")
-	}
-	s.supervisors = map[string]adminapi.ClusterFile{"b": {Edit: &adminapi.RulesEdit{File: denial, InForce: denial}}}
-	if err := s.checkDenialsStay(); err != nil {
-		t.Error("one that its own file keeps:", err)
 	}
 }

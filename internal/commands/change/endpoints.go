@@ -159,7 +159,7 @@ func (s *session) connections(ctx context.Context, listeners []listener) adminap
 	all, asked := adminapi.Connections{}, map[string]adminapi.Connections{}
 	for _, l := range listeners {
 		name := l.Machine.Name
-		if _, done := asked[name]; !done && s.running[name] != nil {
+		if _, done := asked[name]; !done && s.runs(name) {
 			var open adminapi.Connections
 			counting, cancel := context.WithTimeout(ctx, countTimeout)
 			_ = s.client.Get(counting, s.supervisor(name), "/connections", &open) // nil if it does not say

@@ -17,11 +17,11 @@ import (
 
 // Finalize puts the running build's newest cluster version in force in every group. No older build can run afterwards.
 func Finalize(ctx context.Context, client *adminapi.Client, out io.Writer) error {
-	s, err := begin(ctx, client, out)
-	if err != nil {
+	s := newSession(client, out)
+	if err := s.lookHolding(ctx, "finalize"); err != nil {
 		return err
 	}
-	defer s.lock.Close()
+	defer s.hold.Close()
 	to, err := s.versionOfAll(ctx)
 	if err != nil {
 		return fmt.Errorf("nothing was finalized: %w", err)
@@ -40,7 +40,7 @@ func Finalize(ctx context.Context, client *adminapi.Client, out io.Writer) error
 		}
 	}
 	for _, m := range s.cluster.Machines {
-		if s.running[m.Name] == nil {
+		if !s.runs(m.Name) {
 			s.say("%s does not answer: install this build there before it returns, or its processes will be refused", m.Name)
 		}
 	}
@@ -72,7 +72,7 @@ func (s *session) versionOfAll(ctx context.Context) (newest version.Number, err 
 		}
 	}
 	for _, m := range s.cluster.Machines {
-		if runs := s.supervisors[m.Name].Build; s.running[m.Name] != nil && runs.Protocol < newest {
+		if runs := s.supervisors[m.Name].Build; s.runs(m.Name) && runs.Protocol < newest {
 			return 0, fmt.Errorf("the supervisor of %s still runs %s: restart its service", m.Name, runs.Name())
 		}
 	}

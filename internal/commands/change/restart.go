@@ -2,15 +2,16 @@ package change
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/replica"
 )
 
 // reconnectTime lets clients find a restarted router before the next one of
@@ -26,11 +27,12 @@ type RestartOptions struct {
 // Restart restarts, one at a time, every process whose program file or settings
 // have changed since it started, or all of them. It stops at the first that does not come back.
 func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out io.Writer) error {
-	s, err := begin(ctx, client, out)
-	if err != nil {
+	s := newSession(client, out)
+	err := s.look(ctx)
+	upgrading := errors.Is(err, adminapi.ErrOldSupervisors)
+	if err != nil && !upgrading {
 		return err
 	}
-	defer s.lock.Close()
 	prepare := s.checkOneProtocol
 	if o.Together {
 		prepare = s.restartTogether
@@ -38,32 +40,31 @@ func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out
 	if err := prepare(ctx); err != nil {
 		return err
 	}
-	due := func(r adminapi.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }
-	if err := s.restartWhere(ctx, due, s.sayLeftOut); err != nil {
-		return err
+	if !upgrading || o.All { // or each supervisor's restart will do
+		if err := s.restartInTurn(ctx, o.All); err != nil {
+			return err
+		}
 	}
 	for _, m := range s.cluster.Machines {
-		if s.running[m.Name] == nil {
+		if !s.runs(m.Name) {
 			s.say("%s does not answer, and was left out", m.Name)
 		} else if installed, known := s.installed[m.Name]; known && s.supervisors[m.Name].Build != installed {
 			s.say("the supervisor of %s still runs %s: restart its service, one machine at a time", m.Name, s.supervisors[m.Name].Build.Name())
 		}
 	}
-	s.say("every running process has its machine's program and settings")
+	if !upgrading {
+		s.say("every running process has its machine's program and settings")
+	}
 	return nil
 }
 
-func (s *session) sayLeftOut(r *topology.Replica) { s.say("%s is down, and was left out", r.ID) }
-
-// restartWhere goes from bulk to critical, so that a bad build shows where it costs least. It only calls down for a replica that is.
-func (s *session) restartWhere(ctx context.Context, due func(adminapi.ProcessReport) bool, down func(*topology.Replica)) error {
-	shards := slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) })
-	for _, shard := range shards {
-		if err := s.restartShard(ctx, shard, due, down); err != nil {
-			return err
-		}
+func (s *session) restartInTurn(ctx context.Context, all bool) error {
+	operation := adminapi.NewOperation(catalog.Restart, "restart")
+	operation.All = all
+	if _, err := s.catalog.Request(ctx, catalog.Request{Operation: operation}); err != nil {
+		return err
 	}
-	return s.restartRoutersWhere(ctx, due)
+	return s.follow(ctx, operation)
 }
 
 func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.ProcessReport) bool) error {
@@ -71,7 +72,7 @@ func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.Pro
 	// Those that do not answer go last: a new one may be waiting for a port that another has yet to give up.
 	var answering, silent []*topology.Router
 	for _, r := range routers {
-		if s.running[r.Machine.Name] == nil {
+		if !s.runs(r.Machine.Name) {
 			continue
 		}
 		if report, err := s.client.Report(ctx, r.ID, r.AdminAddress); err != nil {
@@ -91,40 +92,6 @@ func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.Pro
 		}
 		previous = r
 		if err := s.restart(ctx, r.ID, r.Machine, r.AdminAddress, "/livez"); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// restartShard leaves the leader to the end, so that leadership moves once.
-func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(adminapi.ProcessReport) bool, down func(*topology.Replica)) error {
-	var order, leader []*topology.Replica
-	for i, status := range s.client.DescribeShard(ctx, shard).Replicas {
-		switch status.Role {
-		case replica.RoleLeader:
-			leader = append(leader, shard.Replicas[i])
-		case adminapi.RoleDown:
-			down(shard.Replicas[i])
-		default:
-			order = append(order, shard.Replicas[i])
-		}
-	}
-	for _, r := range append(order, leader...) {
-		report, err := s.client.Report(ctx, r.ID, r.AdminAddress)
-		if err != nil {
-			return err
-		}
-		if !due(report) || s.running[r.Machine.Name] == nil {
-			continue
-		}
-		if err := s.await(ctx, safeTimeout, func() error { return checkSpare(s.client.DescribeShard(ctx, shard), r.ID) }); err != nil {
-			return fmt.Errorf("%s cannot restart safely: %w", r.ID, err)
-		}
-		if err := s.restart(ctx, r.ID, r.Machine, r.AdminAddress, "/status"); err != nil {
-			return err
-		}
-		if err := s.awaitReplica(ctx, r); err != nil {
 			return err
 		}
 	}
@@ -157,28 +124,4 @@ func (s *session) tellToRestart(ctx context.Context, id string, machine *topolog
 		return fmt.Errorf("%s did not restart %s: %w", machine.Name, id, err)
 	}
 	return nil
-}
-
-// awaitReplica waits until r votes, and has applied what its peers had when it first did.
-func (s *session) awaitReplica(ctx context.Context, r *topology.Replica) error {
-	var goal uint64
-	return s.await(ctx, recoveryTimeout, func() error {
-		shard := s.client.DescribeShard(ctx, r.Shard)
-		own := shard.Replicas[slices.Index(r.Shard.Replicas, r)]
-		if own.Joining && own.Role != adminapi.RoleDown {
-			return nil // it is given its vote later
-		}
-		if !own.Voting() {
-			return fmt.Errorf("%s is %s: %s", r.ID, own.Role, own.Problem)
-		}
-		if goal == 0 {
-			for _, peer := range shard.Replicas {
-				goal = max(goal, peer.Applied)
-			}
-		}
-		if own.Applied < goal {
-			return fmt.Errorf("%s has %d entries to catch up", r.ID, goal-own.Applied)
-		}
-		return nil
-	})
 }

@@ -15,8 +15,8 @@ import (
 // checkRoles refuses a file that seems to take a role away. A machine has roles only from its own file.
 func (s *session) checkRoles(target *topology.Cluster) error {
 	wanted := target.Machines[0].TLS
-	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		running := s.running[name].Machines[0].TLS
+	for _, name := range slices.Sorted(maps.Keys(s.supervisors)) {
+		running := s.supervisors[name].TLS
 		if running == nil || wanted == nil {
 			continue
 		}
@@ -31,72 +31,34 @@ func (s *session) checkRoles(target *topology.Cluster) error {
 	return nil
 }
 
-// isBehind reports whether a machine's rules may be ones that the cluster has since given up.
-func (s *session) isBehind(machine string) bool {
-	return s.running[machine].Generation < s.cluster.Generation || s.isNew(machine)
-}
-
-// checkDenials keeps another change from lifting a denial by the way. One that was
-// written into a machine's own file is in force there, but need not be in the caller's.
-func (s *session) checkDenials(target *topology.Cluster, o ApplyOptions) error {
-	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		running, rules := s.running[name], s.running[name].Admission
-		if edit := s.supervisors[name].Edit; edit != nil {
-			rules = edit.InForce
-		}
-		lifted := rules.LiftedBy(target.Admission)
-		if lifted == "" || s.isBehind(name) {
-			continue
-		}
-		if o.OnlyMoves || !running.WithAdmission(target.Admission).SameLayout(target) {
-			return fmt.Errorf("%s runs a rule that denies %s, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name, lifted)
-		}
-		s.say("lifting a rule that denies %s on %s", lifted, name)
-	}
-	return nil
-}
-
-// checkDenialsStay refuses to spread the cluster's file to a machine that would lose a denial by it.
-// Machines of one generation can differ, since an earlier release put an edit in place of the cluster's rules.
-func (s *session) checkDenialsStay() error {
-	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		now, then := s.running[name].Admission, s.cluster.Admission
-		if edit := s.supervisors[name].Edit; edit != nil {
-			now, then = edit.InForce, then.And(edit.File)
-		}
-		if lifted := now.LiftedBy(then); lifted != "" && !s.isBehind(name) {
-			return fmt.Errorf("%s runs a rule that denies %s, and other machines lack it: first give all the same rules with `keyspace apply`", name, lifted)
+// rulesInForce adds to the catalog's rules those that machines had of their own when they were upgraded, and keep until the first change.
+func (s *session) rulesInForce(ctx context.Context) access.Config {
+	var addresses []string
+	for _, supervisor := range s.supervisors {
+		if supervisor.State.Lineage == s.state.Lineage && supervisor.State.FileRevision == s.state.FileRevision {
+			addresses = append(addresses, supervisor.Address)
 		}
 	}
-	return nil
-}
-
-// editsToDrop returns the machines whose own rules give way to target's: all that checkDenials has answered for.
-func (s *session) editsToDrop(target *topology.Cluster) (machines []string) {
-	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		edit := s.supervisors[name].Edit
-		if edit == nil || target.Machine(name) == nil {
-			continue
-		}
-		if kept := edit.File.LiftedBy(target.Admission); kept != "" && s.isBehind(name) {
-			s.say("%s goes on denying %s, as its own file says", name, kept)
-		} else {
-			machines = append(machines, name)
+	rules := s.cluster.Admission
+	answers, _, _ := s.client.RulesAt(ctx, addresses)
+	for _, own := range answers {
+		if !own.Equal(s.cluster.Admission) {
+			rules = rules.And(own)
 		}
 	}
-	return machines
+	return rules
 }
 
-// dropEdits follows the push of the cluster's rules, so that no denial lapses in between.
-func (s *session) dropEdits(ctx context.Context, machines []string) error {
-	for _, name := range machines {
-		if s.isBehind(name) {
-			continue // the push has been put off
-		}
-		if err := s.tell(ctx, s.supervisor(name), "/drop-edit", s.supervisors[name].Edit.File); err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
+// checkDenials keeps another change from lifting a denial by the way.
+func (s *session) checkDenials(inForce access.Config, target *topology.Cluster, o ApplyOptions) error {
+	lifted := inForce.LiftedBy(target.Admission)
+	if lifted == "" {
+		return nil
 	}
+	if first, err := s.cluster.Toward(target); err != nil || o.OnlyMoves || !s.isAimingAt(target, first.WithAdmission(s.cluster.Admission)) {
+		return fmt.Errorf("the cluster runs a rule that denies %s, and the file lacks it: add it, or first lift it with an apply that changes nothing else", lifted)
+	}
+	s.say("lifting a rule that denies %s", lifted)
 	return nil
 }
 
@@ -119,7 +81,7 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 	places := map[string]place{}
 	for _, r := range slices.Concat(before.Routers, s.cluster.Routers) {
 		places[r.AdminAddress] = place{r.ID, r.Machine.Name, slices.Contains(s.cluster.Routers, r)}
-		if denying && s.running[r.Machine.Name] == nil { // it may have come up since, and be about to start its routers
+		if denying && !s.runs(r.Machine.Name) { // it may have come up since, and be about to start its routers
 			places[r.Machine.AdminAddress] = place{"the supervisor of " + r.Machine.Name, r.Machine.Name, slices.Contains(s.cluster.Routers, r)}
 		}
 	}
@@ -130,7 +92,7 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 		silent, closed = still, append(closed, ended...)
 	}
 	for _, r := range s.cluster.Routers { // a firewall can refuse for one that runs, so only its supervisor can answer for it
-		if _, supervised := answers[r.Machine.AdminAddress]; !supervised && s.running[r.Machine.Name] == nil && slices.Contains(closed, r.AdminAddress) {
+		if _, supervised := answers[r.Machine.AdminAddress]; !supervised && !s.runs(r.Machine.Name) && slices.Contains(closed, r.AdminAddress) {
 			silent = append(silent, r.AdminAddress)
 		}
 	}
@@ -144,7 +106,7 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 		}
 	}
 	for _, shard := range s.cluster.Shards {
-		if denying && !adminapi.MostOf(shard, func(m *topology.Machine) bool { return s.running[m.Name] != nil }) {
+		if denying && !adminapi.MostOf(shard, func(m *topology.Machine) bool { return s.runs(m.Name) }) {
 			open = append(open, fmt.Errorf("most machines of %s lack the rules, so a machine that starts could miss them: start `keyspace host` there, and run the command again", shard.Name))
 		}
 	}

@@ -1,22 +1,18 @@
-// Package change changes a running cluster in steps that each leave every
-// shard a majority: it moves, adds and removes replicas, and restarts processes in turn.
+// Package change has the commands that change a running cluster. Each reviews its change against the catalog, and refuses what would do harm.
 //
-// It keeps no record of its own. It asks the supervisors which cluster file they
-// run and the processes what they run with, and does what is still missing, so
-// a change can be interrupted anywhere and repeated.
-//
-// A replica moves by a change of its group's members: see package roster. The group's
-// log takes each step first, and the machines then get a file that lists what the log has.
+// Apply and Restart then commit an operation, which the catalog's controller carries out, and only report on it.
+// Split and Finalize do their own work under a Hold, and do what is still missing when they are repeated.
 package change
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/build"
@@ -30,60 +26,81 @@ const (
 	// how long a replica may take to load or copy its data.
 	safeTimeout     = 10 * time.Second
 	recoveryTimeout = time.Hour
-	logTimeout      = time.Minute     // for a replica to open its log
-	queuedTimeout   = 5 * time.Minute // a supervisor restarts one process at a time
+	logTimeout      = time.Minute // for a replica to open its log
 
 	poll        = 100 * time.Millisecond
 	reportEvery = 5 * time.Second
 	atOnce      = 32 // requests to different machines
 )
 
-// A session is one command's hold on the cluster.
+// A session is what one command knows of the cluster.
 type session struct {
-	client *adminapi.Client
-	out    io.Writer
-	lock   *adminapi.Lock // await and tell fail once it is lost
-	// cluster is the newest file, and running has the one that each supervisor that answered runs.
-	cluster *topology.Cluster
-	running map[string]*topology.Cluster
-	// supervisors has what else each of those said.
-	supervisors map[string]adminapi.ClusterFile
-	heritage    adminapi.Heritage     // all that those know
-	renew       bool                  // the next file gets a new generation, even if it changes nothing
-	installed   map[string]build.Info // on each machine, as the last census found
+	client  *adminapi.Client
+	catalog *adminapi.Catalog
+	out     io.Writer
+	hold    *adminapi.Hold // if there is one, await and tell fail once it is lost
+
+	state       catalog.State
+	cluster     *topology.Cluster              // the file of state
+	supervisors map[string]adminapi.Supervisor // those that answered
+	installed   map[string]build.Info          // on each machine, as the last census found
 }
 
-// begin takes the cluster's lock and finds out what is running.
-func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*session, error) {
-	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}, supervisors: map[string]adminapi.ClusterFile{}}
-	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
-		return nil, err
+func newSession(client *adminapi.Client, out io.Writer) *session {
+	return &session{client: client.Patient(), catalog: client.Catalog(), out: out}
+}
+
+// look reads the catalog, and finds out which machines answer. If it returns adminapi.ErrOldSupervisors, it has read their file instead.
+func (s *session) look(ctx context.Context) error {
+	leader, trouble := s.catalog.Leader(ctx)
+	if errors.Is(trouble, adminapi.ErrOldSupervisors) {
+		current, err := s.client.Current(ctx)
+		if err != nil {
+			return err
+		}
+		s.cluster = current.Cluster
+	} else if trouble != nil {
+		return trouble
+	} else if err := s.take(leader.State); err != nil {
+		return err
 	}
-	// It may have machines that the caller's file lacks.
-	machines := slices.Clone(client.Cluster.Machines)
+	machines := slices.Clone(s.client.Cluster.Machines) // which may be new, or at new addresses
 	for _, m := range s.cluster.Machines {
-		if client.Cluster.Machine(m.Name) == nil {
+		if s.client.Cluster.Machine(m.Name) == nil {
 			machines = append(machines, m)
 		}
 	}
-	var err error
-	if s.lock, err = client.Lock(ctx, s.cluster, machines); err != nil {
-		return nil, err
-	}
-	// Look again: now nobody else is changing it.
-	if err = s.survey(ctx, machines); err == nil {
-		err = cmp.Or(s.checkNewestIsReal(ctx), s.checkNewestEpoch(ctx))
-	}
-	if err != nil {
-		s.lock.Close()
-		return nil, err
-	}
-	return s, nil
+	s.supervisors = s.client.Supervisors(ctx, machines)
+	return trouble
 }
 
-func (s *session) supervisor(machine string) string {
-	return s.running[machine].Machine(machine).AdminAddress
+// lookHolding is look, once no other operation can begin. The caller closes s.hold unless it fails.
+func (s *session) lookHolding(ctx context.Context, command string) (err error) {
+	if s.hold, err = s.catalog.Hold(ctx, command); err != nil {
+		return err
+	}
+	if err = s.look(ctx); err != nil {
+		s.hold.Close()
+	}
+	return err
 }
+
+func (s *session) take(state catalog.State) error {
+	if state.File != s.state.File {
+		cluster, err := s.client.Cluster.ParseLater([]byte(state.File))
+		if err != nil {
+			return err
+		}
+		s.cluster = cluster
+	}
+	s.state = state
+	return nil
+}
+
+// runs reports whether a machine's supervisor has answered.
+func (s *session) runs(machine string) bool { return s.supervisor(machine) != "" }
+
+func (s *session) supervisor(machine string) string { return s.supervisors[machine].Address }
 
 func (s *session) say(format string, args ...any) { fmt.Fprintf(s.out, format+"\n", args...) }
 
@@ -94,7 +111,7 @@ func (s *session) await(ctx context.Context, timeout time.Duration, check func()
 		if ctx.Err() != nil {
 			return fmt.Errorf("interrupted; run the command again to go on: %w", context.Cause(ctx))
 		}
-		if lost := s.lock.Err(); lost != nil {
+		if lost := s.hold.Err(); lost != nil {
 			return lost
 		}
 		if err == nil || time.Since(start) > timeout {
@@ -115,7 +132,7 @@ func (s *session) ask(ctx context.Context, address, path string, reply any) erro
 }
 
 func (s *session) tell(ctx context.Context, address, path string, request any) error {
-	if lost := s.lock.Err(); lost != nil {
+	if lost := s.hold.Err(); lost != nil {
 		return lost
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellTimeout)

@@ -1,15 +1,15 @@
 package change
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/split"
@@ -21,13 +21,13 @@ import (
 // which routers follow at once. Then it restarts them again, which ends whatever
 // they had sent by the old map, and deletes the old copy.
 func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, out io.Writer) error {
-	s, err := begin(ctx, client, out)
-	if err != nil {
+	s := newSession(client, out)
+	if err := s.lookHolding(ctx, "split "+n.Prefix+" "+n.Name); err != nil {
 		return err
 	}
-	defer s.lock.Close()
-	ctx, steady := s.lock.Guard(ctx), s.lock.Guard(context.WithoutCancel(ctx))
-	if err := cmp.Or(s.checkOneProtocol(ctx), s.checkDenialsStay()); err != nil {
+	defer s.hold.Close()
+	ctx, steady := s.hold.Guard(ctx), s.hold.Guard(context.WithoutCancel(ctx))
+	if err := s.checkOneProtocol(ctx); err != nil {
 		return err
 	}
 	if err := s.addShard(ctx, n); err != nil {
@@ -100,14 +100,14 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) error {
 		if shard.Split == "" || shard.Prefixes[0] != strings.TrimSuffix(n.Prefix, "/")+"/" {
 			return fmt.Errorf("there is already a shard named %s", n.Name)
 		}
-		return s.spread(ctx, s.cluster, noStamp)
+		return s.awaitMachines(ctx)
 	}
 	next, err := s.cluster.BeginSplit(n)
 	if err != nil {
 		return err
 	}
 	for _, m := range next.Machines {
-		if s.running[m.Name] == nil {
+		if !s.runs(m.Name) {
 			return fmt.Errorf("%s does not answer, and a split needs every machine", m.Name)
 		}
 	}
@@ -124,26 +124,50 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) error {
 	if err := s.reviewBudgets(ctx, done); err != nil {
 		return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
 	}
-	return s.spread(ctx, next, noStamp)
+	return s.commit(ctx, next.WithAdmission(s.rulesInForce(ctx)))
 }
 
-// noStamp is for a change that has no file of the operator's.
-func noStamp(...topology.Edit) error { return nil }
+// commit makes a file the cluster's, and waits for the machines to take it.
+func (s *session) commit(ctx context.Context, next *topology.Cluster) error {
+	text, err := next.WithGeneration(s.cluster.Generation).Encode()
+	if err != nil {
+		return err
+	}
+	state, err := s.hold.Commit(ctx, text)
+	if err != nil {
+		return err
+	}
+	if err := s.take(state); err != nil {
+		return err
+	}
+	return s.awaitMachines(ctx)
+}
+
+// awaitMachines returns once each machine goes by the session's revision of the catalog, or has stopped answering. It forgets those that have.
+func (s *session) awaitMachines(ctx context.Context) error {
+	return s.await(ctx, tellTimeout, func() error {
+		var waiting errgroup.Group
+		for _, m := range s.cluster.Machines {
+			if s.runs(m.Name) {
+				waiting.Go(func() error { return s.client.AwaitRevision(ctx, m, s.state.Revision) })
+			}
+		}
+		err := waiting.Wait()
+		if err != nil {
+			s.supervisors = s.client.Supervisors(ctx, s.cluster.Machines)
+		}
+		return err
+	})
+}
 
 func (s *session) announceCutover(ctx context.Context) error {
 	next, err := s.cluster.EndSplit()
 	if err != nil {
 		return err
 	}
-	if err := s.spread(ctx, next, noStamp); err != nil {
+	if err := s.commit(ctx, next); err != nil {
 		return fmt.Errorf("some routers cannot reach the keys until the command is run again: %w", err)
 	}
-	// A router reads the file when it is asked for a report, and otherwise within a second.
-	var asking sync.WaitGroup
-	for _, r := range s.cluster.Routers {
-		asking.Go(func() { _, _ = s.client.Report(ctx, r.ID, r.AdminAddress) })
-	}
-	asking.Wait()
 	return nil
 }
 

@@ -31,7 +31,7 @@ type census struct {
 func (s *session) askProcesses(ctx context.Context) []*process {
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return s.running[p.Machine.Name] == nil })
+	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return !s.runs(p.Machine.Name) })
 	for _, p := range all {
 		asking.Go(func() error {
 			p.report, _ = s.client.Report(ctx, p.ID, p.AdminAddress) // one that is down will start from what is installed

@@ -21,9 +21,6 @@ func TestAMachinesKilledReplicasShareOneWait(t *testing.T) {
 	var restarts, asks, waits atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		switch request.URL.Path {
-		case "/lock":
-			_ = http.NewResponseController(w).Flush()
-			<-request.Context().Done()
 		case "/restart":
 			if restarts.Add(1); asks.Swap(0) > 2 { // its own, and one that a stall made late
 				waits.Add(1)
@@ -49,17 +46,11 @@ func TestAMachinesKilledReplicasShareOneWait(t *testing.T) {
 		p.AdminAddress = m.AdminAddress
 	}
 	s := session{
-		out: io.Discard, cluster: cluster, running: map[string]*topology.Cluster{m.Name: cluster},
+		out: io.Discard, cluster: cluster, supervisors: map[string]adminapi.Supervisor{m.Name: {Address: m.AdminAddress}},
 	}
 	s.client, err = adminapi.OpenLocal(cluster, nil, nil)
 	check(err)
 	defer s.client.Close()
-	for tries := 0; s.lock == nil; tries++ { // a stall can outlast one
-		if s.lock, err = s.client.Lock(t.Context(), cluster, cluster.Machines); tries == 10 {
-			check(err)
-		}
-	}
-	defer s.lock.Close()
 
 	check(s.restartOn(t.Context(), m, replicas))
 	if int(restarts.Load()) != len(replicas) || waits.Load() > 1 {

@@ -19,9 +19,6 @@ import (
 func Vouch(ctx context.Context, client *adminapi.Client, machine *topology.Machine, progress io.Writer) error {
 	meant := func(r *topology.Replica) bool { return machine == nil || r.Machine.Name == machine.Name }
 	concerned := func(shard *topology.Shard) bool { return shard != nil && slices.ContainsFunc(shard.Replicas, meant) }
-	if err := client.CheckPlaces(ctx, func(p topology.Process) bool { return concerned(p.Shard) }); err != nil {
-		return err
-	}
 	shards := client.Cluster.Shards
 	vouched, failures := make([][]string, len(shards)), make([]error, len(shards))
 	var vouching sync.WaitGroup // each survey may wait for a dead machine
@@ -30,6 +27,7 @@ func Vouch(ctx context.Context, client *adminapi.Client, machine *topology.Machi
 			vouching.Go(func() { vouched[i], failures[i] = vouchInShard(ctx, client, shard, machine) })
 		}
 	}
+	vouchInCatalog(ctx, client, machine, progress)
 	vouching.Wait()
 	all, err := slices.Concat(vouched...), errors.Join(failures...)
 	for _, id := range all {

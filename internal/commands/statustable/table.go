@@ -64,6 +64,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 	writeUnpacked(w, s, all)
 	writeProblems(w, problems, all)
 	writeAdvice(w, s, all)
+	writeCatalog(w, s.Catalog, all)
 	return w.Flush()
 }
 
@@ -139,7 +140,7 @@ func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 		fmt.Fprintf(w, "\n%s: %s.\n", adminapi.Abridge(troubled[problem], all), printable(problem))
 	}
 	for _, shard := range s.Shards {
-		if !shard.Committing && shard.Problem != adminapi.OldPlaces && shard.Problem != adminapi.NewPlaces && shard.AwaitsProof() {
+		if !shard.Committing && shard.AwaitsProof() {
 			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If the others only lost power, and no disk was put back from a copy, `keyspace vouch` lets them all vote.\n"+
 				"If data is gone for good, `keyspace recover --shard %[1]s` goes on without it, and may lose acknowledged writes.\n", shard.Name)
 			return

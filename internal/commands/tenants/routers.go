@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -47,7 +49,7 @@ func Traffic(ctx context.Context, c *adminapi.Client) []traffic.Snapshot {
 	return snapshots
 }
 
-// SetCap sets or lifts a cap on every router. If some fail, the others keep the change.
+// SetCap sets or lifts a cap in the catalog, and waits for every router to have that.
 func SetCap(ctx context.Context, c *adminapi.Client, limit quota.Cap) error {
 	if err := limit.Validate(); err != nil {
 		return err
@@ -55,15 +57,23 @@ func SetCap(ctx context.Context, c *adminapi.Client, limit quota.Cap) error {
 	if limit.Shard != "" && !slices.ContainsFunc(c.Cluster.Shards, func(s *topology.Shard) bool { return s.Served().Name == limit.Shard }) {
 		return fmt.Errorf("the cluster file has no shard named %q", limit.Shard)
 	}
-	telling, cancel := context.WithTimeout(ctx, capTimeout)
-	defer cancel()
-	failures := askRouters(c, func(r *topology.Router) error { return c.Post(telling, r.AdminAddress, "/caps", limit, nil) })
-	// Only now, so that a machine that hangs delays no cap.
-	if err := c.CheckPlaces(ctx, func(p topology.Process) bool { return p.Kind == topology.RouterKind }); err != nil {
-		return fmt.Errorf("not every router took the change: %w", err)
+	state, err := c.Catalog().Request(ctx, catalog.Request{Cap: &limit})
+	if err != nil {
+		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, capTimeout)
+	defer cancel()
+	failures := askRouters(c, func(r *topology.Router) error {
+		if err := c.AwaitRevision(ctx, r.Machine, state.Revision); err != nil {
+			return err
+		}
+		if err := c.Get(ctx, r.AdminAddress, "/traffic", nil); !errors.Is(err, syscall.ECONNREFUSED) { // this has it read the caps, as its start does
+			return err
+		}
+		return nil
+	})
 	if len(failures) > 0 {
-		return fmt.Errorf("%d of %d routers took the change; repeat it for the rest:\n%w",
+		return fmt.Errorf("%d of %d routers have the change, and the others take it once they and their supervisors run:\n%w",
 			len(c.Cluster.Routers)-len(failures), len(c.Cluster.Routers), errors.Join(failures...))
 	}
 	return nil

@@ -75,11 +75,16 @@ func OpenLocal(cluster *topology.Cluster, config *trust.Config, local Local) (*C
 	if err != nil {
 		return nil, err
 	}
+	return NewClient(cluster, store, local), nil
+}
+
+// NewClient is OpenLocal with certificates that are open already.
+func NewClient(cluster *topology.Cluster, store *trust.Store, local Local) *Client {
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
 	return &Client{
 		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
 		downAfter: statusTimeout, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
-	}, nil
+	}
 }
 
 // Patient returns a client that gives a busy process longer to answer before
@@ -119,7 +124,8 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // as much as arrived
-		return nil, &refusal{fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text))), response.StatusCode}
+		reason := strings.TrimSpace(string(text))
+		return nil, &refusal{fmt.Errorf("%s%s: %s: %s", address, path, response.Status, reason), response.StatusCode, reason}
 	}
 	return response, nil
 }
@@ -128,6 +134,31 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 type refusal struct {
 	error
 	status int
+	reason string
+}
+
+// statusOf returns the status of a refusal, or 0.
+func statusOf(err error) int {
+	if refused, ok := errors.AsType[*refusal](err); ok {
+		return refused.status
+	}
+	return 0
+}
+
+// reasonOf returns only the server's words, if err is a refusal.
+func reasonOf(err error) error {
+	if refused, ok := errors.AsType[*refusal](err); ok {
+		return errors.New(refused.reason)
+	}
+	return err
+}
+
+// StatusOf returns the HTTP status with which a server refused a call, or 0.
+func StatusOf(err error) int {
+	if refused, ok := errors.AsType[*refusal](err); ok {
+		return refused.status
+	}
+	return 0
 }
 
 // Get decodes the JSON at a path into reply, unless that is nil.

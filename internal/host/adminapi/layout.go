@@ -20,7 +20,7 @@ const (
 // CheckShards fails if a command on all of the client's shards could miss keys which have left one of them, or find them twice.
 // It does not ask the shards named in except.
 func (c *Client) CheckShards(ctx context.Context, except ...string) error {
-	if err := c.checkRunningFiles(ctx); err != nil {
+	if err := c.checkNoSplit(ctx); err != nil {
 		return err
 	}
 	for _, shard := range c.Cluster.Served() {
@@ -46,35 +46,18 @@ func (c *Client) CheckShards(ctx context.Context, except ...string) error {
 	return nil
 }
 
-// checkRunningFiles asks the default shard's machines, which hear of a split before any key moves.
-func (c *Client) checkRunningFiles(ctx context.Context) error {
-	for _, r := range c.Cluster.Default().Replicas {
-		var file ClusterFile
-		asking, cancel := context.WithTimeout(ctx, supervisorTimeout)
-		err := c.Get(asking, r.Machine.AdminAddress, "/cluster", &file)
-		cancel()
-		if err != nil {
-			continue // a command need not have every machine
-		}
-		running, err := topology.ParseSaved([]byte(file.Text))
-		if err != nil {
-			return fmt.Errorf("the cluster file of %s: %w", r.Machine.Name, err)
-		}
-		if running.ID != c.Cluster.ID {
-			return fmt.Errorf("%s answers for another cluster than this file's", r.Machine.AdminAddress)
-		}
-		for _, shard := range running.Shards {
-			switch known := c.Cluster.Shard(shard.Name); {
-			case shard.Split == topology.Copying:
-				return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
-			case known == nil || known.Split != shard.Split:
-				return fmt.Errorf("this cluster file lacks the shard %s as it now is: use cluster.yaml from a machine's directory", shard.Name)
-			}
-		}
-		for _, shard := range running.Shards {
-			if !running.Ownership(shard).Includes(c.Cluster.Ownership(c.Cluster.Shard(shard.Name))) {
-				return fmt.Errorf("this cluster file gives %s keys that it does not have: use cluster.yaml from a machine's directory", shard.Name)
-			}
+// checkNoSplit asks the catalog, which has a split before any key moves.
+func (c *Client) checkNoSplit(ctx context.Context) error {
+	current, err := c.Current(ctx)
+	if err != nil {
+		return err
+	}
+	for _, shard := range current.Cluster.Shards {
+		switch known := c.Cluster.Shard(shard.Name); {
+		case shard.Split == topology.Copying:
+			return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
+		case known == nil || known.Split != shard.Split:
+			return fmt.Errorf("the shard %s was split off while this command ran: run it again", shard.Name)
 		}
 	}
 	return nil

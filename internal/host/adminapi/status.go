@@ -36,6 +36,8 @@ type Status struct {
 	Routers   []RouterStatus `json:"routers"`
 	// ClusterVersion is the lowest that is in force in a group which answers.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
+	// Catalog is nil if no supervisor answers for it.
+	Catalog *CatalogStatus `json:"catalog,omitempty"`
 }
 
 // ShardStatus describes a shard.
@@ -128,14 +130,34 @@ type RouterStatus struct {
 }
 
 // Describe asks many processes at once, and takes one that is slow to answer for down.
+// It looks again if the catalog has other processes than the client's file.
 func (c *Client) Describe(ctx context.Context) Status {
+	surveying, cancel := context.WithTimeout(ctx, c.downAfter+c.downAfter/4)
+	defer cancel()
+	surveyed := make(chan survey, 1)
+	go func() { surveyed <- c.survey(surveying) }()
+	status, stores := c.describeProcesses(ctx)
+	s := <-surveyed
+	file, err := s.file(c.Cluster)
+	if err != nil || c.local != nil && file.Generation == c.Cluster.Generation { // a directory is only a moment behind
+		file = c.Cluster
+	}
+	if !sameProcesses(file, c.Cluster) {
+		status, stores = c.by(file).describeProcesses(ctx)
+	}
+	status.Catalog = s.describe(c.Cluster, file, stores)
+	return status
+}
+
+func (c *Client) describeProcesses(ctx context.Context) (Status, map[string]Supervisor) {
 	status := Status{
 		Endpoints: c.Cluster.Endpoints(nil),
 		Shards:    make([]ShardStatus, len(c.Cluster.Shards)),
 		Routers:   make([]RouterStatus, len(c.Cluster.Routers)),
 	}
-	stores := c.askStores(ctx)
+	var stores map[string]Supervisor
 	var asking sync.WaitGroup
+	asking.Go(func() { stores = c.Supervisors(ctx, Stores(c.Cluster)) })
 	for i, shard := range c.Cluster.Shards {
 		asking.Go(func() { status.Shards[i] = c.DescribeShard(ctx, shard) })
 	}
@@ -143,10 +165,10 @@ func (c *Client) Describe(ctx context.Context) Status {
 		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
 	}
 	asking.Wait()
-	c.judgeMachines(ctx, status.Shards, stores())
+	status.judgeMachines(stores)
 	status.judgeProtocols()
 	status.Shards = joinStripes(c.Cluster, status.Shards)
-	return status
+	return status, stores
 }
 
 // DescribeSettled is Describe, but looks again for a moment while a shard seems to be between leaders.
@@ -286,10 +308,10 @@ func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply
 	return status
 }
 
-// Ready reports whether every shard commits, and every process is up, has recovered and knows every shard.
+// Ready reports whether every shard commits, any catalog has a leader, and every process is up, has recovered and knows every shard.
 func (s Status) Ready() bool {
 	unready := func(r ReplicaStatus) bool { return !r.Voting() }
-	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return r.Problem != "" }) &&
+	return s.Catalog.ready() && !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return r.Problem != "" }) &&
 		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool {
 			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.AllReplicas(), unready)
 		})

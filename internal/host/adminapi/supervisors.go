@@ -5,15 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
-// MostAsked bounds the machines that are asked or told what any of them could be.
-const MostAsked = 16
+// mostAsked bounds the machines that are asked or told what any of them could be.
+const mostAsked = 16
 
 // Stores returns the first machines that hold replicas.
 func Stores(c *topology.Cluster) []*topology.Machine {
@@ -22,7 +26,7 @@ func Stores(c *topology.Cluster) []*topology.Machine {
 		holds[m.Machine] = holds[m.Machine] || m.Kind == topology.ReplicaKind
 	}
 	found := slices.DeleteFunc(slices.Clone(c.Machines), func(m *topology.Machine) bool { return !holds[m] })
-	return found[:min(len(found), MostAsked)]
+	return found[:min(len(found), mostAsked)]
 }
 
 // MostOf reports whether most of a shard's replicas are on machines that count.
@@ -48,47 +52,91 @@ func (c *Client) NoteBackup(ctx context.Context) (heard bool) {
 	return heard
 }
 
-// A MachineFile is a supervisor's answer, with its file parsed.
-type MachineFile struct {
-	ClusterFile
-	Cluster *topology.Cluster // nil unless it is as late as was asked for
+// A Supervisor is one that has answered, and what it said.
+type Supervisor struct {
+	View
+	Address string
 }
 
-// FilesOn returns what each machine says that answers as part of this cluster. Only files that are later than a generation are fetched.
-func (c *Client) FilesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]MachineFile {
-	machines = slices.Compact(slices.SortedFunc(slices.Values(machines), func(a, b *topology.Machine) int { return cmp.Compare(a.Name, b.Name) }))
-	answers, errs := make([]MachineFile, len(machines)), make([]error, len(machines))
-	var asking sync.WaitGroup
-	for i, m := range machines {
-		asking.Go(func() {
-			errs[i] = c.Get(ctx, m.AdminAddress, fmt.Sprint("/cluster?after=", after), &answers[i].ClusterFile)
-		})
+// IsNew reports whether the machine's directory is new, so that it has no copy of the catalog and runs nothing.
+func (s Supervisor) IsNew() bool { return s.State.Revision == 0 && !s.Founding }
+
+// IsOld reports whether the supervisor is of a release that has no catalog.
+func (s Supervisor) IsOld() bool { return s.Build.Protocol < version.First }
+
+// withoutFile is a revision after which no file has changed.
+const withoutFile = math.MaxInt64
+
+// supervisorAt asks a supervisor of this cluster for its View, with the file if that has changed after a revision.
+func (c *Client) supervisorAt(ctx context.Context, address string, after uint64) (Supervisor, error) {
+	s, path := Supervisor{Address: address}, "/catalog"
+	if after > 0 {
+		path += fmt.Sprint("?after=", after)
 	}
-	asking.Wait()
-	files, parsed := map[string]MachineFile{}, map[string]*topology.Cluster{}
-	for i, a := range answers {
-		if errs[i] != nil || a.ID != "" && a.ID != c.Cluster.ID {
-			continue
-		}
-		if a.Text != "" {
-			if _, seen := parsed[a.Text]; !seen {
-				parsed[a.Text], _ = c.Cluster.ParseLater([]byte(a.Text)) // nil if it is another cluster's
-			}
-			if parsed[a.Text] == nil {
-				continue
-			}
-			if a.Generation = parsed[a.Text].Generation; a.Generation > after {
-				a.Cluster = parsed[a.Text]
-			}
-		}
-		files[machines[i].Name] = a
+	err := c.Get(ctx, address, path, &s.View)
+	if statusOf(err) == http.StatusNotFound {
+		s.View, err = c.oldViewAt(ctx, address)
 	}
-	return files
+	if err == nil && s.State.Cluster != c.Cluster.ID {
+		err = fmt.Errorf("%s %w", address, errOtherCluster)
+	}
+	return s, err
+}
+
+var errOtherCluster = errors.New("answers for another cluster than this file's")
+
+// oldViewAt asks a supervisor that has yet to be upgraded, and will then found the catalog.
+func (c *Client) oldViewAt(ctx context.Context, address string) (View, error) {
+	var old struct {
+		View
+		Text, ID    string
+		Unconfirmed bool
+	}
+	err := c.Get(ctx, address, "/cluster", &old)
+	old.State, old.Founding = catalog.State{Cluster: cmp.Or(old.ID, c.Cluster.ID), File: old.Text}, !old.Unconfirmed
+	return old.View, err
+}
+
+type supervisorsAnswer struct {
+	Supervisor
+	machine string
+	err     error
+}
+
+// askSupervisors yields each machine's answer as it comes.
+func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine, after uint64) iter.Seq[supervisorsAnswer] {
+	return func(yield func(supervisorsAnswer) bool) {
+		ctx, cancel := context.WithTimeout(ctx, c.downAfter)
+		defer cancel()
+		answers := make(chan supervisorsAnswer, len(machines))
+		for _, m := range machines {
+			go func() {
+				s, err := c.supervisorAt(ctx, m.AdminAddress, after)
+				answers <- supervisorsAnswer{s, m.Name, err}
+			}()
+		}
+		for range machines {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}
+
+// Supervisors returns those of some machines that answer, by the machine's name. It fetches no files.
+func (c *Client) Supervisors(ctx context.Context, machines []*topology.Machine) map[string]Supervisor {
+	found := map[string]Supervisor{}
+	for a := range c.askSupervisors(ctx, machines, withoutFile) {
+		if a.err == nil {
+			found[a.machine] = a.Supervisor
+		}
+	}
+	return found
 }
 
 // SilentMachines names the machines whose supervisors do not answer.
 func (c *Client) SilentMachines(ctx context.Context) (names []string) {
-	answers := c.Patient().filesInTime(ctx, c.Cluster.Machines, math.MaxInt32)
+	answers := c.Patient().Supervisors(ctx, c.Cluster.Machines)
 	for _, m := range c.Cluster.Machines {
 		if _, answered := answers[m.Name]; !answered {
 			names = append(names, m.Name)
@@ -97,32 +145,9 @@ func (c *Client) SilentMachines(ctx context.Context) (names []string) {
 	return names
 }
 
-// PeerKey names a member in ProcessReport.Peers.
-func PeerKey(r *topology.Replica) string { return fmt.Sprintf("%s-%d", r.Shard.Name, r.RaftID) }
-
-// ErrSilentPeer marks a failure of CheckArrival in which every peer that answers has the right address.
-var ErrSilentPeer = errors.New("bring it back, or replace its machine")
-
-// CheckArrival passes once no replica of r's shard would talk to r's old self, apart from those that are arriving too.
-func (c *Client) CheckArrival(ctx context.Context, r *topology.Replica, arriving map[*topology.Replica]bool) error {
-	silent, behind := make([]error, len(r.Shard.Replicas)), make([]error, len(r.Shard.Replicas))
-	var asking sync.WaitGroup
-	for i, peer := range r.Shard.Replicas {
-		if peer == r || arriving[peer] {
-			continue
-		}
-		asking.Go(func() {
-			report, err := c.Report(ctx, peer.ID, peer.AdminAddress)
-			if at, known := report.Peers[PeerKey(r)]; err != nil {
-				silent[i] = fmt.Errorf("%w: %w", err, ErrSilentPeer)
-			} else if known && at != r.Address {
-				behind[i] = fmt.Errorf("%s still has it at %s", peer.ID, at)
-			}
-		})
-	}
-	asking.Wait()
-	if err := cmp.Or(slices.Concat(behind, silent)...); err != nil {
-		return fmt.Errorf("%s cannot start on %s until its peers all know that it has moved: %w", r.ID, r.Machine.Name, err)
-	}
-	return nil
+// AwaitRevision returns once a machine and its processes go by a revision of the catalog, or a later one.
+func (c *Client) AwaitRevision(ctx context.Context, m *topology.Machine, revision uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*reportTimeout)
+	defer cancel()
+	return c.Get(ctx, m.AdminAddress, fmt.Sprint("/catalog/report?revision=", revision), nil)
 }

@@ -12,14 +12,12 @@ import (
 // RoleLearner is the role of a replica that has the shard's data, and no vote.
 const RoleLearner = "learner"
 
-const unfinished = ": unless `keyspace apply` is still running, run it again"
-
 // judgeVoters marks the replicas that the file lists and the shard's log does not count. With no leader, each speaks for itself.
 func (s *ShardStatus) judgeVoters(leader *ReplicaStatus) {
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
 		if r.Leaving && r.Problem == "" {
-			r.Problem = "is leaving" + unfinished
+			r.Problem = "is leaving"
 		}
 		voters := cmp.Or(leader, r).voters
 		if r.Joining = len(voters) > 0 && !slices.Contains(voters, r.Member); !r.Joining || r.Role == RoleDown {
@@ -29,7 +27,7 @@ func (s *ShardStatus) judgeVoters(leader *ReplicaStatus) {
 			r.Role = RoleLearner
 		}
 		if !r.Leaving && (leader != nil || r.Problem == "") {
-			r.Problem = "has no vote yet" + unfinished
+			r.Problem = "has no vote yet"
 		}
 	}
 }

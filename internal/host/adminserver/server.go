@@ -2,10 +2,12 @@
 package adminserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -63,7 +65,7 @@ func Routes() (*http.ServeMux, prometheus.Registerer) {
 
 // Serve starts an admin server.
 func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
-	// A command whose machine has died keeps the cluster's lock until its connections are given up.
+	// A command whose machine has died keeps its hold on the catalog until its connections are given up.
 	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 10}}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
@@ -103,12 +105,29 @@ func holdIn(store *trust.Store) func(net.Conn, http.ConnState) {
 	}
 }
 
-// Answer makes a handler that replies with JSON, or with 409 and the error.
+// A RefusalError is an error with an HTTP status of its own.
+type RefusalError struct {
+	Status int
+	Cause  error
+}
+
+func (r RefusalError) Error() string { return r.Cause.Error() }
+
+// maxRequestBytes has room for two copies of the largest cluster file.
+const maxRequestBytes = 32 << 20
+
+// Decode reads a request's JSON.
+func Decode(r *http.Request, into any) error {
+	return json.NewDecoder(io.LimitReader(r.Body, maxRequestBytes)).Decode(into)
+}
+
+// Answer makes a handler that replies with JSON, or with the error. Its status is 409 unless that is a RefusalError.
 func Answer(do func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := do(r)
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
+			refusal, _ := errors.AsType[RefusalError](err)
+			http.Error(w, err.Error(), cmp.Or(refusal.Status, http.StatusConflict))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -134,7 +153,7 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 
 // asksIfRemoved reports whether a request is one by which a removed machine finds out that it must stop.
 func asksIfRemoved(store *trust.Store, r *http.Request) bool {
-	return store.Removed(r.TLS) && r.Method == http.MethodGet && (r.URL.Path == "/cluster" || r.URL.Path == "/status")
+	return store.Removed(r.TLS) && r.Method == http.MethodGet && (r.URL.Path == "/catalog" || r.URL.Path == "/status")
 }
 
 // RefuseOtherNames keeps out a web page whose own name has been made to resolve

@@ -42,7 +42,7 @@ func weightOf(m topology.Process) weight {
 	if m.Kind == topology.RouterKind || m.Shard.Whole == nil {
 		return wholeWeight(m)
 	}
-	w, crowd := wholeWeight(m), m.Shard.Whole.StripesPerMachine()
+	w, crowd := wholeWeight(m), m.Shard.Whole.StripesPerMachine
 	return weight{w.live / crowd, w.history / crowd}
 }
 
@@ -129,9 +129,7 @@ func floor(shard *topology.Shard, size Size) float64 {
 // neighbours lists the processes that draw on a machine's memory. Machines at
 // one address are one computer, unless the file gives each its own part.
 func neighbours(c *topology.Cluster, machine *topology.Machine) []topology.Process {
-	return slices.DeleteFunc(c.Processes(), func(m topology.Process) bool {
-		return m.Machine != machine && (machine.MemoryBytes > 0 || m.Machine.Host != machine.Host)
-	})
+	return slices.DeleteFunc(c.ProcessesAt(machine.Host), func(m topology.Process) bool { return m.Machine != machine && machine.MemoryBytes > 0 })
 }
 
 // replicaBudget divides what is left of a machine, after its processes' fixed

@@ -17,8 +17,6 @@ import (
 type Snapshot struct {
 	Shards []Report    `json:"shards"`
 	Caps   []quota.Cap `json:"caps"`
-	// Untold says that no cap has been set or lifted at this router since it came to its machine.
-	Untold bool `json:"untold,omitempty"`
 }
 
 // WriteTop writes the busiest shards and the heaviest tenants of all the routers,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"log/slog"
 	"time"
 )
 
@@ -17,9 +16,9 @@ type Target interface {
 }
 
 // Maintain keeps a connection to target until ctx ends. It calls use with each
-// new connection, and closes that and dials again when use returns. A peer that
-// refuses us is logged, once for each reason in a row.
-func Maintain(ctx context.Context, target Target, config *tls.Config, hello Hello, log *slog.Logger, use func(*Conn)) {
+// new connection, and closes that and dials again when use returns. It calls
+// refused when a peer refuses us, once for each reason in a row.
+func Maintain(ctx context.Context, target Target, config *tls.Config, hello Hello, refused func(error), use func(*Conn)) {
 	lastRefusal := ""
 	for failures := 0; ctx.Err() == nil; failures++ {
 		address, there, release := target.Locate(ctx)
@@ -33,7 +32,7 @@ func Maintain(ctx context.Context, target Target, config *tls.Config, hello Hell
 			failures, lastRefusal = 0, ""
 		case (errors.Is(err, ErrRefused) || errors.As(err, &badCertificate)) && err.Error() != lastRefusal:
 			lastRefusal = err.Error()
-			log.Error("cannot connect to a replica", "address", address, "error", err)
+			refused(err)
 		}
 		release()
 		select {

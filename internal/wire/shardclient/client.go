@@ -38,8 +38,8 @@ type Options struct {
 	RestAfter time.Duration
 	// Keyless says that no call will name a key. The Client then claims none, and stays good after a split that Cluster does not show.
 	Keyless bool
-	// Caller is a router's name for itself, by which replicas refuse one that the cluster has dropped.
-	Caller string
+	// Tenure is nil unless the Client is a router's.
+	Tenure Tenure
 }
 
 // A View is what the Client last heard of its shard.
@@ -140,7 +140,7 @@ func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 	cluster, shard := c.options.Cluster, c.options.Shard
-	hello := link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, FromAddress: c.options.Caller, Purpose: purpose}
+	hello := link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, FromAddress: c.tenure().Name(), Purpose: purpose}
 	if !c.options.Keyless {
 		hello.Claim = string(cluster.Ownership(shard).Append(nil))
 	}

@@ -36,8 +36,12 @@ func (c *Client) followMembersLocked(now time.Duration) {
 func (c *Client) connect(r *replica) {
 	var ctx context.Context
 	ctx, r.hangUp = context.WithCancel(*c.rest.awake.Load())
+	refused := func(err error) {
+		c.options.Log.Error("cannot connect to a replica", "replica", r.member.ID, "error", err)
+		c.tenure().Refused(err)
+	}
 	c.links.Go(func() {
-		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), c.hello(r, link.Writes), c.options.Log, func(conn *link.Conn) {
+		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), c.hello(r, link.Writes), refused, func(conn *link.Conn) {
 			defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
 			c.listen(r, conn)
 		})

@@ -162,6 +162,9 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer l.hangUp()
 	address, there, release := target.member.Locate(*c.rest.awake.Load())
 	defer release()
+	if !c.tenure().Await(there) {
+		return
+	}
 	conn, err := link.Dial(there, address, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(target.member)), c.hello(target, purpose))
 	if err != nil {
 		return

@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"slices"
+	"time"
+)
+
+// A campaign is what a machine keeps in memory while it leads, or tries to.
+type campaign struct {
+	ballot   Ballot
+	began    time.Duration
+	until    time.Duration // it leads
+	peers    map[string]*peer
+	promises map[string]promise // for this ballot and the next revision
+	proposed *State
+}
+
+type promise struct {
+	standing Standing
+	accepted *Proposal
+	asked    time.Duration
+}
+
+// news is what makes a message worth sending at once.
+type news struct {
+	ballot          Ballot
+	revision        uint64
+	leads, proposes bool
+}
+
+type peer struct {
+	told     news
+	sent     time.Duration
+	inFlight bool
+
+	heard    time.Duration // or when it was first asked
+	down     bool          // its last message got no answer
+	stranger bool
+	revision uint64
+	token    uint64 // 0 until it has answered
+}
+
+// Leads reports whether a quorum has lately backed this machine. Only progress depends on that.
+func (n *Node) Leads(now time.Duration) bool { return n.campaign != nil && now < n.campaign.until }
+
+// Ballot returns the one with which the machine leads, or tries to.
+func (n *Node) Ballot() Ballot {
+	if n.campaign == nil {
+		return Ballot{}
+	}
+	return n.campaign.ballot
+}
+
+// Ready reports whether Propose may be called.
+func (n *Node) Ready() bool {
+	return n.campaign != nil && n.campaign.proposed == nil && n.backed(func(promise) bool { return true })
+}
+
+// Propose asks for a state to be the next revision. It may lose to another leader's.
+func (n *Node) Propose(next *State) {
+	if !n.Ready() || next.Revision != n.State().Revision+1 {
+		panic("catalog: a proposal out of turn")
+	}
+	n.campaign.proposed = next
+}
+
+func (n *Node) backed(counts func(promise) bool) bool {
+	return isQuorum(n.State().Voters, func(machine string) (Standing, bool) {
+		p, ok := n.campaign.promises[machine]
+		return p.standing, ok && counts(p)
+	})
+}
+
+// Poll returns the messages that are due. Hear must be called once for each. Call it after any other call, and several times a second.
+func (n *Node) Poll(now time.Duration) (due []Message) {
+	state := n.State()
+	if _, votes := state.Voter(n.self); n.campaign == nil && votes && now >= n.standAt {
+		n.campaign = &campaign{began: now, peers: map[string]*peer{}}
+		n.raise(n.disk.Promised)
+	}
+	c := n.campaign
+	if c == nil {
+		return nil
+	}
+	busy := false
+	for _, name := range n.machines {
+		_, votes := state.Voter(name)
+		latest := news{c.ballot, state.Revision, n.Leads(now), votes && c.proposed != nil}
+		if !votes && !latest.leads {
+			continue
+		}
+		p := c.peers[name]
+		if p == nil {
+			p = &peer{heard: now}
+			c.peers[name] = p
+		}
+		if busy = busy || p.inFlight || p.told != latest; p.inFlight || p.told == latest && now-p.sent < beat(votes) {
+			continue
+		}
+		p.told, p.sent, p.inFlight = latest, now, true
+		m := Message{Lineage: state.Lineage.ID, From: n.self, To: name, Ballot: c.ballot, Leads: latest.leads, Revision: state.Revision, sent: now}
+		if p.token != 0 && !p.down && p.revision < state.Revision {
+			m.Committed = state
+		}
+		if latest.proposes {
+			m.Proposed = c.proposed
+		}
+		due = append(due, m)
+	}
+	if !busy && !slices.Contains(n.machines, n.self) { // it has told the others that it was dropped
+		n.standDown(now)
+	}
+	return due
+}
+
+func beat(votes bool) time.Duration {
+	if votes {
+		return voterBeat
+	}
+	return otherBeat
+}
+
+func (n *Node) raise(above Ballot) {
+	c := n.campaign
+	c.ballot, c.promises, c.proposed = Ballot{max(above.Term, n.outbid) + 1, n.rand.Uint64()}, map[string]promise{}, nil
+}
+
+// Hear takes the reply to a message, which is nil if none came.
+func (n *Node) Hear(now time.Duration, m Message, r *Reply) {
+	if r != nil && r.Committed != nil {
+		n.Learn(r.Committed)
+	}
+	c := n.campaign
+	if c == nil || m.sent < c.began || c.peers[m.To] == nil {
+		return
+	}
+	p := c.peers[m.To]
+	if p.inFlight, p.down, p.stranger = false, r == nil || r.Stranger, r != nil && r.Stranger; p.down {
+		return
+	}
+	if p.heard, p.revision, p.token = now, r.Revision, r.Token; r.Revision < m.Revision {
+		p.told = news{}
+	}
+	switch outbid := r.Promised.compare(c.ballot) > 0; {
+	case outbid && n.Leads(now):
+		n.raise(r.Promised)
+	case outbid:
+		n.outbid = r.Promised.Term
+		n.standDown(now)
+	case m.Ballot == c.ballot && r.Promised == c.ballot && r.Revision == n.State().Revision:
+		c.promises[m.To] = promise{r.Standing, r.Accepted, m.sent}
+		n.advance()
+	}
+}
+
+// advance draws the conclusions from the promises.
+func (n *Node) advance() {
+	c := n.campaign
+	for _, since := range c.promises {
+		if n.backed(func(p promise) bool { return p.asked >= since.asked }) {
+			c.until = max(c.until, since.asked+LeaderLife)
+		}
+	}
+	switch {
+	case n.Ready():
+		c.proposed = n.owed()
+	case c.proposed != nil && n.backed(func(p promise) bool { return p.accepted != nil && p.accepted.Ballot == c.ballot }):
+		n.replace(c.proposed)
+	}
+}
+
+// owed returns what must be proposed before anything else: a state that may be committed, or the lineage's first.
+func (n *Node) owed() *State {
+	var latest Proposal
+	for _, p := range n.campaign.promises {
+		if p.accepted != nil && p.accepted.Ballot.compare(latest.Ballot) > 0 {
+			latest = *p.accepted
+		}
+	}
+	if latest.State != nil || n.State().Revision > 0 {
+		return latest.State
+	}
+	first := n.State().Next()
+	first.Lineage.ID, first.FileRevision, first.Voters = n.rand.Uint64()|1, first.Revision, slices.Clone(first.Voters)
+	for i, v := range first.Voters {
+		first.Voters[i].Token = n.campaign.peers[v.Machine].token
+	}
+	return first
+}
+
+// A Contact is what a leader has heard of a machine.
+type Contact struct {
+	Token    uint64        // 0 until it has answered
+	Down     bool          // its last message got no answer
+	Stranger bool          // or one from a machine that has yet to join
+	Silence  time.Duration // since it last answered this leader
+}
+
+// Contacts has an entry for each machine that has been asked.
+func (n *Node) Contacts(now time.Duration) map[string]Contact {
+	contacts := map[string]Contact{}
+	if n.campaign == nil {
+		return contacts
+	}
+	for _, name := range n.machines {
+		if p := n.campaign.peers[name]; p != nil {
+			contacts[name] = Contact{p.token, p.down, p.stranger, now - p.heard}
+		}
+	}
+	return contacts
+}

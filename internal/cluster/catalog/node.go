@@ -1,0 +1,144 @@
+package catalog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	voterBeat = 500 * time.Millisecond
+	otherBeat = 2 * time.Second
+	// LeaderLife is how long a leader counts as one after a quorum has backed it. Voters ignore others for as long.
+	LeaderLife = 2500 * time.Millisecond
+	// A voter tries to lead after this long without a leader, and up to a second more.
+	electionWait = 3 * time.Second
+
+	// recoveryJump takes a rebuilt catalog past any revision that the lost disks can have held.
+	recoveryJump = 1 << 24
+)
+
+// A Node is one machine's part in the catalog. Times are since any fixed moment. It is not safe for concurrent use.
+type Node struct {
+	self     string
+	machines []string // to which it sends when it leads
+	disk     Disk
+	rand     *rand.Rand
+
+	leader      string // another machine
+	leaderHeard time.Duration
+	standAt     time.Duration // when it tries to lead, if it hears of nobody
+	campaign    *campaign     // nil unless it leads or tries to
+	outbid      uint64        // the highest term that it has lost to
+}
+
+// NewNode returns a machine's node. proven says that disk is certainly the last that the machine stored.
+func NewNode(disk Disk, proven bool, dice *rand.Rand) *Node {
+	if !proven {
+		disk.Former = disk.formerTokens()
+		disk.Token, disk.Vouched = dice.Uint64()|1, false
+		disk.Writes++
+	}
+	return &Node{disk: disk, rand: dice}
+}
+
+// formerTokens returns those that have a seat, and the last few, which may have been given one unbeknown to this disk.
+func (d *Disk) formerTokens() (kept []uint64) {
+	const few = 8
+	all, seats := slices.Concat(d.Former, []uint64{d.Token}), d.Committed.Voters
+	if d.Accepted != nil {
+		seats = slices.Concat(seats, d.Accepted.State.Voters)
+	}
+	for i, token := range all {
+		if token != 0 && (i+few >= len(all) || slices.ContainsFunc(seats, func(v Voter) bool { return v.Token == token })) {
+			kept = append(kept, token)
+		}
+	}
+	return kept
+}
+
+// Place gives the node its machine's name, and those of all machines, as the committed state's file has them.
+func (n *Node) Place(self string, machines []string) { n.self, n.machines = self, machines }
+
+// Disk returns what must be stored.
+func (n *Node) Disk() Disk { return n.disk }
+
+// State returns the latest revision that is known to be committed, or else the one that the machine began with.
+func (n *Node) State() *State { return n.disk.Committed }
+
+// Leader returns the machine that has lately been heard to lead, or "".
+func (n *Node) Leader(now time.Duration) string {
+	life := LeaderLife
+	if _, votes := n.State().Voter(n.self); !votes {
+		life += otherBeat
+	}
+	switch {
+	case n.Leads(now):
+		return n.self
+	case now-n.leaderHeard < life:
+		return n.leader
+	}
+	return ""
+}
+
+// Learn takes a committed state, if it is a later one of the machine's lineage.
+func (n *Node) Learn(s *State) {
+	if n.IsKin(s.Lineage.ID) && s.Revision > n.State().Revision {
+		n.replace(s)
+	}
+}
+
+// IsKin reports whether a lineage is the machine's, or one whose founding it has voted for.
+func (n *Node) IsKin(lineage uint64) bool {
+	return lineage == n.State().Lineage.ID || n.disk.Accepted != nil && lineage == n.disk.Accepted.State.Lineage.ID
+}
+
+// Join is Learn, but leaves the machine's lineage for the state's if that is another.
+func (n *Node) Join(now time.Duration, s *State) {
+	if n.Learn(s); s.Lineage.ID != n.State().Lineage.ID {
+		n.replace(s)
+		n.standDown(now)
+	}
+}
+
+func (n *Node) replace(s *State) {
+	n.disk.Committed, n.disk.Accepted = s, nil
+	n.disk.Writes++
+	if n.campaign != nil {
+		n.campaign.proposed, n.campaign.promises = nil, map[string]promise{}
+	}
+}
+
+// Vouch takes an operator's word that the disk is not an older copy.
+func (n *Node) Vouch() {
+	if !n.disk.Vouched {
+		n.disk.Vouched = true
+		n.disk.Writes++
+	}
+}
+
+// Recover makes this machine the only voter, with the latest state that it has. It loses any later revision.
+func (n *Node) Recover(now time.Duration) {
+	latest := n.State()
+	if n.disk.Accepted != nil {
+		latest = n.disk.Accepted.State
+	}
+	next := latest.Next()
+	if latest.Revision == 0 {
+		next.Lineage.ID = n.rand.Uint64() | 1
+	}
+	next.Revision += recoveryJump + n.rand.Uint64N(recoveryJump) // of two recoveries, one wins
+	next.Voters, next.FileRevision = []Voter{{n.self, n.disk.Token}}, next.Revision
+	if next.Operation.Running() {
+		next.Operation.Ended, next.Operation.Failure = true, "the catalog was rebuilt"
+	}
+	n.replace(next)
+	n.campaign, n.standAt = nil, now
+}
+
+// StandBack keeps the machine from trying to lead until a time.
+func (n *Node) StandBack(until time.Duration) { n.campaign, n.standAt = nil, until }
+
+func (n *Node) standDown(now time.Duration) {
+	n.StandBack(now + electionWait + time.Duration(n.rand.Int64N(int64(time.Second))))
+}

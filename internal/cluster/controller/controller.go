@@ -1,0 +1,198 @@
+// Package controller decides what the catalog's leader does next.
+//
+// Decide is a function of the catalog, the machines' reports and the time. It keeps no memory, so a new
+// leader goes on where the last one died. What it wants is committed before anybody acts on it: a
+// restart by the catalog's own step, and a move by the placement. Groups refuse an order that is late or repeated.
+// The package has no clock and does no I/O.
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// A World is all that the leader knows.
+type World struct {
+	State *catalog.State
+	File  *topology.Cluster // the state's
+	Age   time.Duration     // how long this leader has had the revision
+
+	Contacts     map[string]catalog.Contact
+	Certificates map[string]string        // the common name that each machine presents
+	Machines     map[string]Report        // the last of each that has been asked
+	Groups       map[string]roster.Report // of those that the last decision asked for. One with no leader has the zero Report
+	Abandoned    bool                     // the command that has a Hold is no longer connected
+}
+
+// A Report is a supervisor's account of its machine.
+type Report struct {
+	Revision  uint64             `json:"revision"` // that it runs, and its processes have read. For a Silent one, that it was asked for
+	Silent    bool               `json:"-"`
+	Tidying   bool               `json:"tidying,omitempty"` // it is deleting the files of members that have left
+	Processes map[string]Process `json:"processes,omitempty"`
+}
+
+// A Process is a replica or a router that its supervisor keeps running.
+type Process struct {
+	Started     uint64        `json:"started"` // the revision at which it was last told to
+	Age         time.Duration `json:"age"`
+	Up          bool          `json:"up,omitempty"`
+	OldSettings bool          `json:"old_settings,omitempty"`
+	OldProgram  bool          `json:"old_program,omitempty"`
+	Current     bool          `json:"current,omitempty"` // a replica has recovered
+	Founded     bool          `json:"founded,omitempty"` // it holds only what it was founded with
+	Ran         bool          `json:"ran,omitempty"`     // its group has had a leader
+}
+
+// A Decision is one revision to commit, or else orders to give and questions to ask before the next.
+type Decision struct {
+	Next   *catalog.State
+	Step   string // what Next does, if people care
+	Orders []Order
+
+	AskMachines, AskGroups []string
+
+	Waiting string
+	Blocked bool // see catalog.Progress
+}
+
+// An Order is a step for a group's leader.
+type Order struct {
+	Leader *topology.Replica
+	Step   roster.Step
+	Says   string
+}
+
+// Idle reports whether there is nothing to do until the world changes.
+func (d Decision) Idle() bool {
+	return d.Next == nil && len(d.Orders)+len(d.AskMachines)+len(d.AskGroups) == 0
+}
+
+// A round is one decision in the making.
+type round struct {
+	World
+	Decision
+}
+
+// Decide returns what to do now.
+func Decide(w World) Decision {
+	r := &round{World: w}
+	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.operate} {
+		if part(); r.Next != nil {
+			return Decision{Next: r.Next, Step: r.Step}
+		}
+	}
+	return r.Decision
+}
+
+// edit returns the next revision, for changing.
+func (r *round) edit() *catalog.State {
+	if r.Next == nil {
+		r.Next = r.State.Next()
+	}
+	return r.Next
+}
+
+func (r *round) wait(format string, args ...any) {
+	r.Waiting = cmp.Or(r.Waiting, fmt.Sprintf(format, args...))
+}
+
+func (r *round) block(format string, args ...any) {
+	if r.Waiting == "" {
+		r.Waiting, r.Blocked = fmt.Sprintf(format, args...), true
+	}
+}
+
+func (r *round) end(failure string) {
+	op := &r.edit().Operation
+	op.Ended, op.Failure = true, failure
+}
+
+// operate takes the running operation one step on. Moves need none, since the placement asks for them.
+func (r *round) operate() {
+	switch op := r.State.Operation; {
+	case op.Running() && op.Kind == catalog.Hold:
+		if r.Abandoned {
+			r.end("its command was interrupted")
+		}
+	case !op.Running() && len(r.State.Moving)+len(r.State.Departing) == 0:
+	case !r.allHaveFile():
+	case !op.Running():
+		if r.move() && r.tidy() {
+			r.dropDeparting()
+		}
+	case op.Kind == catalog.Restart:
+		if r.restart() {
+			r.end("")
+		}
+	case (op.Restarting.ID != "" || r.move()) && r.restart() && r.tidy():
+		r.end("")
+		r.dropDeparting()
+	}
+}
+
+// allHaveFile reports whether every machine that answers runs the file, so that its routers know each group's members.
+func (r *round) allHaveFile() (all bool) {
+	all = true
+	for _, m := range r.File.Machines {
+		if r.Machines[m.Name].Revision < r.State.FileRevision {
+			r.AskMachines, all = append(r.AskMachines, m.Name), false
+			r.wait("%s is taking the change", m.Name)
+		}
+	}
+	return all
+}
+
+// hasFile reports whether a machine is known to run the file. If not, it is asked again.
+func (r *round) hasFile(machine string) bool {
+	report := r.Machines[machine]
+	if report.Silent || report.Revision < r.State.FileRevision {
+		r.AskMachines = append(r.AskMachines, machine)
+		return false
+	}
+	return true
+}
+
+// group returns a group's report if that is fresh, and asks for it again.
+func (r *round) group(name string) (report roster.Report, fresh bool) {
+	r.AskGroups = append(r.AskGroups, name)
+	report, fresh = r.Groups[name]
+	return report, fresh
+}
+
+// setFile makes a file that of a new revision.
+func setFile(next *catalog.State, file *topology.Cluster) error {
+	text, err := file.Encode()
+	if err != nil {
+		return err
+	}
+	next.File, next.FileRevision = string(text), next.Revision
+	for _, group := range file.Shards {
+		if !group.Settled() && !slices.Contains(next.Moving, group.Name) {
+			next.Moving = append(slices.Clip(next.Moving), group.Name)
+		}
+	}
+	return nil
+}
+
+// changeFile takes the result of an edit of the file. One that fails holds the operation up, until the operator wants something else.
+func (r *round) changeFile(file *topology.Cluster, err error) (changed bool) {
+	next := cmp.Or(r.Next, r.State.Next())
+	if err == nil {
+		err = setFile(next, file)
+	}
+	if err != nil {
+		r.block("a step on the way is not possible: %v", err)
+		return false
+	}
+	r.Next, r.File = next, file
+	return true
+}
+
+func byImportance(a, b topology.Class) int { return cmp.Compare(a.Policy().Rank, b.Policy().Rank) }

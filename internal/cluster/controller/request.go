@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// ErrBusy refuses an operation while another runs.
+var ErrBusy = errors.New("another command is changing the cluster")
+
+// Grant returns the revision that a command asks for, or nil if the catalog is as asked already. file is the state's.
+func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request, now time.Time) (*catalog.State, error) {
+	next, running, asked := state.Next(), state.Operation, request.Operation
+	switch own := running.ID == asked.ID; {
+	case request.Cap != nil:
+		caps, err := state.Caps.With(now, *request.Cap)
+		next.Caps = caps
+		return next, err
+	case request.Rules != nil && request.Rules.Equal(file.Admission):
+		return nil, nil
+	case request.Rules != nil:
+		return next, cmp.Or(file.CheckAdmission(*request.Rules), setFile(next, file.WithAdmission(*request.Rules)))
+	case request.End && own && running.Running():
+		if next.Operation.Ended = true; running.Kind != catalog.Hold {
+			next.Operation.Failure = "it was called off"
+		}
+		return next, nil
+	case request.End, own && running.Kind != catalog.Hold:
+		return nil, nil
+	case asked.ID == "" || !slices.Contains([]catalog.Kind{catalog.Apply, catalog.Restart, catalog.Hold}, asked.Kind):
+		return nil, fmt.Errorf("%q is no kind of operation, or it has no ID", asked.Kind)
+	case own && running.Ended:
+		return nil, errors.New("the command has lost its hold on the cluster: run it again")
+	case own:
+		return withRequestedFile(next, file, request.File, nil)
+	case running.Running() && (running.Kind == catalog.Hold || asked.Kind != catalog.Apply && asked.Kind != running.Kind):
+		return nil, fmt.Errorf("%w: %s", ErrBusy, running.Command)
+	}
+	next.Operation = catalog.Operation{ID: asked.ID, Kind: asked.Kind, Command: asked.Command, All: asked.All, Begun: next.Revision}
+	return withRequestedFile(next, file, request.File, next)
+}
+
+// withRequestedFile gives next the first step from one file to the target in text. If that changes nothing, it returns otherwise.
+func withRequestedFile(next *catalog.State, from *topology.Cluster, text string, otherwise *catalog.State) (*catalog.State, error) {
+	if text == "" {
+		return otherwise, nil
+	}
+	target, err := topology.ParseSaved([]byte(text))
+	if err != nil {
+		return nil, err
+	}
+	first, err := firstStep(from, target)
+	var departing []string
+	if err == nil {
+		departing = absentFrom(target, first.MachineNames())
+		if from.SameLayout(first) && slices.Equal(departing, next.Departing) {
+			return otherwise, nil
+		}
+	}
+	switch {
+	case target.Generation != from.Generation:
+		return nil, fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
+			target.Generation, from.Generation)
+	case err != nil:
+		return nil, err
+	case first.AdvancesSplit(from) && next.Operation.Kind != catalog.Hold:
+		return nil, errors.New("only `keyspace split` can add a shard or change its `split`")
+	}
+	next.Departing, next.Removed = departing, absentFrom(first, next.Removed)
+	followMachines(next, from, first)
+	return next, setFile(next, first.WithGeneration(from.Generation+1))
+}
+
+// firstStep returns target with the members that the groups have now, and the machines that those need.
+func firstStep(from, target *topology.Cluster) (*topology.Cluster, error) {
+	target, err := target.Beside(from)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(target.WithGeneration(from.Generation+1).CheckChange(from), target.CheckPorts(from)); err != nil {
+		return nil, err
+	}
+	first, err := from.Toward(target)
+	if err != nil {
+		return nil, fmt.Errorf("a step on the way is not possible: %w", err)
+	}
+	return first, nil
+}
+
+// followMachines notes the machines that a file renames, or gives another address.
+func followMachines(next *catalog.State, from, to *topology.Cluster) {
+	next.Voters = slices.Clone(next.Voters)
+	for i, v := range next.Voters {
+		if to.Machine(v.Machine) == nil && from.Machine(v.Machine) != nil {
+			next.Voters[i].Machine = to.MachineAt(from.Machine(v.Machine).AdminAddress).Name
+		}
+	}
+	renumbered := slices.Clone(next.Renumbered)
+	for _, r := range to.Readdressed(from) {
+		renumbered = append(renumbered, r.Machine.Name)
+	}
+	next.Renumbered = slices.Compact(slices.Sorted(slices.Values(renumbered)))
+}

@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+const (
+	// ReconnectTime lets clients find a restarted router before the next one of its lane goes. gRPC waits a second after a failed attempt.
+	ReconnectTime = 1500 * time.Millisecond
+	// comebackTime is for a process to stop, start and answer. It may then take any time to load its data.
+	comebackTime = 15 * time.Second
+)
+
+// restart restarts the processes that are due one at a time, and reports whether none is left.
+// It goes from bulk to critical, so that a bad build shows where it costs least.
+func (r *round) restart() (done bool) {
+	if !r.isBack(r.State.Operation.Restarting) {
+		return false
+	}
+	for _, group := range slices.SortedStableFunc(slices.Values(r.File.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) }) {
+		due := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica *topology.Replica) bool {
+			process, untouched := r.untouched(replica.Process())
+			return !untouched || !r.isDue(process)
+		})
+		if len(due) > 0 {
+			r.restartReplica(group, due)
+			return false
+		}
+	}
+	routers := slices.SortedStableFunc(slices.Values(r.File.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
+	// One that does not answer may be listening at the ports of an older file, or waiting for one that another has yet to give up. So it goes last.
+	for _, due := range []func(Process) bool{r.isDue, func(p Process) bool { return !p.Up }} {
+		for _, router := range routers {
+			if process, untouched := r.untouched(router.Process()); untouched && due(process) {
+				r.restartRouter(router)
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// untouched returns a process, if it has been kept running since before the operation.
+func (r *round) untouched(p topology.Process) (Process, bool) {
+	process, runs := r.Machines[p.Machine.Name].Processes[p.ID]
+	return process, runs && process.Started < r.State.Operation.Begun
+}
+
+func (r *round) isDue(p Process) bool {
+	op := r.State.Operation
+	return p.Up && (p.OldSettings || op.Kind == catalog.Restart && (op.All || p.OldProgram))
+}
+
+// isBack reports whether the process that was restarted last works again. It calls the operation off if that one stays down.
+func (r *round) isBack(last catalog.Restarting) bool {
+	if last.ID == "" {
+		return true
+	}
+	r.AskMachines = append(r.AskMachines, last.Machine)
+	report := r.Machines[last.Machine]
+	process, replica := report.Processes[last.ID], r.File.ReplicaOn(last.ID, last.Machine)
+	switch up := process.Up && process.Started >= last.Revision; {
+	case !up && report.Revision >= last.Revision && r.Age > comebackTime:
+		r.end(fmt.Sprintf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s", last.ID, last.Machine))
+	case !up:
+		r.wait("%s is restarting", last.ID)
+	case replica == nil:
+		return true
+	default:
+		group, _ := r.group(replica.Shard.Name)
+		if process.Current && group.Health[replica.RaftID] == roster.Well || group.Settled && group.Member(replica.RaftID).Role != roster.Voter {
+			return true
+		}
+		r.wait("%s is catching up", last.ID)
+	}
+	return false
+}
+
+// restartReplica leaves the leader to the end, so that leadership moves once.
+func (r *round) restartReplica(group *topology.Shard, due []*topology.Replica) {
+	report, fresh := r.group(group.Name)
+	if !fresh {
+		return
+	}
+	next := slices.MinFunc(due, func(a, b *topology.Replica) int {
+		return count(a.RaftID == report.Leader) - count(b.RaftID == report.Leader)
+	})
+	voters, well, trouble := report.In(roster.Voter), 0, "its shard has no leader, and no majority"
+	for _, id := range voters {
+		switch health := report.Health[id]; {
+		case id == next.RaftID:
+		case health == roster.Well:
+			well++
+		case health == roster.Down:
+			trouble = group.ReplicaID(id) + " is down, so the shard would have no majority"
+		default:
+			trouble = group.ReplicaID(id) + " does not keep up, so the shard would have no majority that does"
+		}
+	}
+	if 2*well <= len(voters) && len(voters) != 1 { // a lone voter has no way but a pause
+		r.block("%s cannot restart safely: %s", next.ID, trouble)
+		return
+	}
+	r.order(next.Process())
+}
+
+func (r *round) restartRouter(router *topology.Router) {
+	last := r.State.Operation.Restarting
+	if previous := r.File.Router(last.ID); previous != nil && previous.Lane == router.Lane && r.Machines[last.Machine].Processes[last.ID].Age < ReconnectTime {
+		r.wait("clients are finding %s again", last.ID)
+		return
+	}
+	r.order(router.Process())
+}
+
+func (r *round) order(p topology.Process) {
+	next := r.edit()
+	next.Operation.Restarting = catalog.Restarting{ID: p.ID, Machine: p.Machine.Name, Revision: next.Revision}
+	r.Step = fmt.Sprintf("restarting %s on %s", p.ID, p.Machine.Name)
+}

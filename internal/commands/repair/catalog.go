@@ -1,0 +1,86 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// vouchInCatalog is Vouch for the catalog's voters, if they have no leader to prove them.
+func vouchInCatalog(ctx context.Context, client *adminapi.Client, machine *topology.Machine, progress io.Writer) {
+	catalog := client.Catalog()
+	latest := catalog.Latest(ctx)
+	if latest.Leads || latest.State.Revision == 0 {
+		return
+	}
+	for _, name := range latest.State.Seats() {
+		if m := client.Cluster.Machine(name); m != nil && (machine == nil || m == machine) && catalog.Vouch(ctx, m) == nil {
+			_, _ = fmt.Fprintf(progress, "%s has its vote in the catalog\n", name)
+		}
+	}
+}
+
+// IsCatalogLost reports whether every voter of the catalog answers, and most have lost their disks, so that no wait can bring a quorum.
+func IsCatalogLost(ctx context.Context, client *adminapi.Client) bool {
+	latest := client.Catalog().Latest(ctx)
+	if latest.Leads || latest.State.Revision == 0 {
+		return false
+	}
+	supervisors, lost := client.Patient().Supervisors(ctx, client.Cluster.Machines), 0
+	for _, name := range latest.State.Seats() {
+		switch voter, answers := supervisors[name]; {
+		case !answers:
+			return false
+		case voter.IsNew() || voter.Standing == "":
+			lost++
+		}
+	}
+	return 2*lost > len(latest.State.Voters)
+}
+
+// RecoverCatalog restarts a catalog that has no quorum from the latest copy on a machine that answers.
+// Changes that only the others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
+func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss bool, progress io.Writer) error {
+	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
+	catalog := client.Catalog()
+	if !IsCatalogLost(ctx, client) {
+		switch leader, trouble := catalog.LastingLeader(ctx); {
+		case trouble == nil:
+			say("%s leads the catalog: there is nothing to recover", leader.Machine)
+			return nil
+		case errors.Is(trouble, adminapi.ErrOldSupervisors) || catalog.Latest(ctx).IsNew():
+			return trouble
+		}
+	}
+	best := catalog.Latest(ctx)
+	// The caller's file may have new addresses, and the catalog's may have more machines.
+	supervisors := client.Patient().Supervisors(ctx, slices.Concat(client.Cluster.Machines, client.AsRunning(ctx).Cluster.Machines))
+	for _, name := range best.State.Seats() {
+		s, answers := supervisors[name]
+		if !answers || s.IsNew() || s.State.Lineage != best.State.Lineage {
+			say("%s: has no copy to give; changes that only it holds would be lost", name)
+			continue
+		}
+		say("%s: has revision %d", name, max(s.Accepted, s.State.Revision))
+		if s.Accepted > max(best.Accepted, best.State.Revision) {
+			best = s
+		}
+	}
+	if !acceptLoss {
+		return fmt.Errorf("%w: to restart the catalog from the copy on %s, see that the missing machines stay off, and repeat with --accept-data-loss", errUnconfirmed, best.Machine)
+	}
+	if err := client.Post(ctx, best.Address, "/catalog/recover", nil, nil); err != nil {
+		return err
+	}
+	leader, err := catalog.Leader(ctx)
+	if err != nil {
+		return err
+	}
+	say("%s leads the catalog: run `keyspace apply` with your latest cluster file", leader.Machine)
+	return nil
+}

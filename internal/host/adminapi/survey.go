@@ -1,0 +1,153 @@
+package adminapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// A survey is what some supervisors have said of the catalog.
+type survey struct {
+	answers []Supervisor
+	failure error // of one that gave no answer
+}
+
+// survey asks the machines with replicas, and goes on to the others, and to those that only the catalog names, until it finds the leader.
+func (c *Client) survey(ctx context.Context) (s survey) {
+	asked := map[string]bool{}
+	ask := func(machines []*topology.Machine) {
+		machines = slices.DeleteFunc(slices.Clone(machines), func(m *topology.Machine) bool { return asked[m.AdminAddress] })
+		for a := range c.askSupervisors(ctx, machines, 0) {
+			if asked[a.Address] = true; a.err == nil {
+				s.answers = append(s.answers, a.Supervisor)
+			} else if !errors.Is(s.failure, errOtherCluster) {
+				s.failure = a.err
+			}
+			if s.best().Leads && 2*s.followers() > len(machines) {
+				return // a restore has not left it behind, so a machine that hangs need hold nothing up
+			}
+		}
+	}
+	if ask(Stores(c.Cluster)); s.best().IsNew() {
+		ask(c.Cluster.Machines)
+	}
+	if best := s.best(); !best.Leads && !best.IsNew() {
+		if file, err := c.Cluster.ParseLater([]byte(best.State.File)); err == nil {
+			seats := best.State.Seats()
+			ask(slices.DeleteFunc(slices.Clone(file.Machines), func(m *topology.Machine) bool { return !slices.Contains(seats, m.Name) }))
+		}
+	}
+	for _, a := range s.answers {
+		if best := s.best(); !best.Leads && a.LeaderAddress != "" && a.State.Lineage == best.State.Lineage {
+			ask([]*topology.Machine{{AdminAddress: a.LeaderAddress}})
+		}
+	}
+	return s
+}
+
+// best returns the answer with the catalog's latest copy. Machines of an earlier lineage were left behind by a restore.
+func (s survey) best() Supervisor {
+	if len(s.answers) == 0 {
+		return Supervisor{}
+	}
+	rank := func(a Supervisor) []uint64 {
+		count := map[bool]uint64{true: 1}
+		return []uint64{count[a.State.Revision > 0], count[!a.IsNew()], a.State.Lineage.Epoch, a.State.Revision + count[a.Leads], count[a.Leads]}
+	}
+	return slices.MaxFunc(s.answers, func(a, b Supervisor) int { return slices.Compare(rank(a), rank(b)) })
+}
+
+// followers counts the answers that are of the best one's lineage.
+func (s survey) followers() (n int) {
+	lineage := s.best().State.Lineage
+	for _, a := range s.answers {
+		if a.State.Lineage == lineage {
+			n++
+		}
+	}
+	return n
+}
+
+// ErrOldSupervisors says that an upgrade has yet to found the catalog.
+var ErrOldSupervisors = errors.New("the cluster has no catalog until every supervisor runs this release: restart `keyspace host` on one machine at a time")
+
+// trouble says why the catalog takes no change, or is nil if it has a leader.
+func (s survey) trouble() error {
+	const lastResort = "If most are gone for good, run `keyspace recover --catalog`"
+	switch best := s.best(); {
+	case best.Leads:
+		return nil
+	case len(s.answers) == 0:
+		return fmt.Errorf("no machine answers: %w", s.failure)
+	case best.IsNew():
+		return errors.New("only machines with new directories answer: the file must also list one that runs the cluster now")
+	case best.State.Revision == 0 && slices.ContainsFunc(s.answers, Supervisor.IsOld):
+		return ErrOldSupervisors
+	case best.State.Revision == 0:
+		return fmt.Errorf("the catalog is founded once most of %s run: start `keyspace host` there. %s", strings.Join(best.State.Seats(), ", "), lastResort)
+	default:
+		return fmt.Errorf("the catalog has no quorum, so nothing can be changed: start `keyspace host` on most of %s. After a power cut, run `keyspace vouch`. %s",
+			strings.Join(best.State.Seats(), ", "), lastResort)
+	}
+}
+
+// file returns the cluster as the catalog has it. That is own, unless a leader or a copy which is no older says otherwise.
+func (s survey) file(own *topology.Cluster) (*topology.Cluster, error) {
+	best, newest := s.best(), own
+	if len(s.answers) == 0 && errors.Is(s.failure, errOtherCluster) {
+		return nil, s.failure
+	}
+	for _, a := range s.answers {
+		if a.IsNew() || best.State.Revision > 0 && a.Address != best.Address {
+			continue
+		}
+		file, err := own.ParseLater([]byte(a.State.File))
+		if err != nil {
+			_, unreadable := topology.ParseSaved([]byte(a.State.File))
+			return nil, fmt.Errorf("the cluster file at %s: %w", a.Address, cmp.Or(unreadable, err))
+		}
+		if a.Leads || file.Generation >= newest.Generation {
+			newest = file
+		}
+	}
+	return newest, nil
+}
+
+// Current returns a client that goes by the catalog, or by its latest copy, whatever the age of c's file.
+func (c *Client) Current(ctx context.Context) (*Client, error) {
+	file, err := c.Patient().survey(ctx).file(c.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	return c.by(file), nil
+}
+
+// AsRunning is Current, or c if that fails.
+func (c *Client) AsRunning(ctx context.Context) *Client {
+	current, _ := c.Current(ctx) // nil after an error
+	return cmp.Or(current, c)
+}
+
+// AfterMoves is AsRunning, but returns c itself if no process has come, gone or moved.
+func (c *Client) AfterMoves(ctx context.Context) *Client {
+	if current := c.AsRunning(ctx); !sameProcesses(current.Cluster, c.Cluster) {
+		return current
+	}
+	return c
+}
+
+func sameProcesses(a, b *topology.Cluster) bool {
+	return slices.EqualFunc(a.Processes(), b.Processes(), func(p, q topology.Process) bool { return p.ID == q.ID && p.AdminAddress == q.AdminAddress })
+}
+
+// by returns a client that goes by another file.
+func (c *Client) by(file *topology.Cluster) *Client {
+	other := *c
+	other.Cluster = file
+	return &other
+}

@@ -1,0 +1,96 @@
+package tenure
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// stillCalling is how long a router whose connection was refused or has ended is taken to run on.
+const stillCalling = 2 * time.Second
+
+// A caller is one connection of a router.
+type caller struct {
+	identity
+	hangUp func()
+}
+
+// Callers are the routers' connections to a replica. Their lock is never held across a wait.
+type Callers struct {
+	lineage func() uint64
+	grace   time.Duration
+
+	mu   sync.Mutex
+	file *topology.Cluster
+	open map[*caller]bool
+}
+
+// NewCallers returns a replica's side. A router that is dropped while it is connected has grace to finish its calls.
+func NewCallers(file *topology.Cluster, lineage func() uint64, grace time.Duration) *Callers {
+	return &Callers{lineage: lineage, grace: grace, file: file, open: map[*caller]bool{}}
+}
+
+// dropsLocked does not take a router for dropped that may only have a later file. Generations of two lineages cannot be compared.
+func (all *Callers) dropsLocked(c *caller) bool {
+	if at := all.file.MachineOf(c.id); at != nil && at.Name == c.machine {
+		return false
+	}
+	return all.file.Generation > c.generation || c.lineage != 0 && c.lineage != all.lineage()
+}
+
+// Admit refuses a router that the file has dropped, and calls hangUp if a later one does so before release. Other callers give no name.
+func (all *Callers) Admit(name, certificate string, hangUp func()) (release func(), err error) {
+	c := &caller{hangUp: hangUp}
+	if parts, _ := fmt.Sscanf(name, nameFormat, &c.generation, &c.id, &c.machine, &c.lineage); parts < 3 {
+		return func() {}, nil
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if err := all.file.CheckCertificate(certificate, c.machine); err != nil {
+		return nil, err
+	}
+	all.open[c] = true
+	if all.dropsLocked(c) {
+		all.forgetSoon(c)
+		return nil, fmt.Errorf("%s generation %d of the cluster file has no %s on %s", verdict(all.lineage()), all.file.Generation, c.id, c.machine)
+	}
+	return func() { all.forgetSoon(c) }, nil
+}
+
+// forgetSoon counts a router as connected until it would have dialed again.
+func (all *Callers) forgetSoon(c *caller) {
+	time.AfterFunc(stillCalling, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.open, c)
+	})
+}
+
+// Follow takes a later file.
+func (all *Callers) Follow(file *topology.Cluster) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.file = file
+	for c := range all.open {
+		if all.dropsLocked(c) {
+			time.AfterFunc(all.grace, func() {
+				c.hangUp()
+				all.forgetSoon(c)
+			})
+		}
+	}
+}
+
+// Dropped returns the routers that are still connected or dialing, though the file has dropped them.
+func (all *Callers) Dropped() (names []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for c := range all.open {
+		if all.dropsLocked(c) {
+			names = append(names, c.id+" on "+c.machine)
+		}
+	}
+	return names
+}

@@ -1,0 +1,91 @@
+// Package tenure ends a router that the cluster has dropped without its supervisor's knowledge. No change reaches such a router, so its rules may be old.
+//
+// A router says who it is when it dials, and a replica whose file has dropped it turns it away. One such refusal ends the router,
+// so it does not matter that another replica, whose supervisor is dead too, would still serve it. A router dials every replica
+// several times a second, and one that has been paused opens no connection for reads until it has had time to be refused.
+// Only a router that is cut off from every replica with the new file goes on.
+package tenure
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	tickEvery = time.Second
+	// A pause this long may have outlasted the router's connections, and the replicas' memory of it. After it, the router is in doubt for a while.
+	longPause, doubtFor = 3 * time.Second, time.Second
+)
+
+// An identity is how a router that started from a file names itself.
+type identity struct {
+	generation  int
+	id, machine string
+	lineage     uint64 // 0 if it started before the catalog was founded
+}
+
+const nameFormat = "%d %q %q %x"
+
+// verdict begins the refusal of a dropped router. A replica that a restore has left behind refuses sound routers too, so it names the lineage.
+func verdict(lineage uint64) string { return fmt.Sprintf("dropped in lineage %x:", lineage) }
+
+// A Router is a router's side. It implements shardclient.Tenure.
+type Router struct {
+	name    string
+	lineage func() uint64
+	running context.Context
+	end     context.CancelCauseFunc
+
+	mu               sync.Mutex
+	tickedAt, wokeAt time.Time
+}
+
+// ErrDropped is the cause with which a router's context ends.
+var ErrDropped = errors.New("the cluster no longer has this router")
+
+// NewRouter also returns a context that ends if the router is dropped. lineage returns the ID of its machine's.
+func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Process, lineage func() uint64) (*Router, context.Context) {
+	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name, lineage()), lineage: lineage, tickedAt: time.Now()}
+	r.running, r.end = context.WithCancelCause(ctx)
+	go func() {
+		for pause.For(r.running, tickEvery) {
+			r.tick()
+		}
+	}()
+	return r, r.running
+}
+
+// tick returns how much longer the router is in doubt.
+func (r *Router) tick() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.tickedAt) > longPause {
+		r.wokeAt = now
+	}
+	r.tickedAt = now
+	return r.wokeAt.Add(doubtFor).Sub(now)
+}
+
+// Name implements shardclient.Tenure.
+func (r *Router) Name() string { return r.name }
+
+// Refused implements shardclient.Tenure.
+func (r *Router) Refused(err error) {
+	if lineage := r.lineage(); lineage != 0 && strings.Contains(err.Error(), verdict(lineage)) {
+		r.end(ErrDropped)
+	}
+}
+
+// Await implements shardclient.Tenure. A router that is stopping for another reason still finishes its calls.
+func (r *Router) Await(ctx context.Context) bool {
+	doubt := r.tick()
+	return (doubt <= 0 || pause.For(ctx, doubt)) && !errors.Is(context.Cause(r.running), ErrDropped)
+}

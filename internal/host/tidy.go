@@ -1,0 +1,109 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	tidyAgain = 30 * time.Second
+	proofWait = 2 * time.Second // leadership may just have moved
+)
+
+// A tidier knows whether the files that have been set aside have had their turn since the machine's file last changed.
+type tidier struct {
+	due, done atomic.Uint64 // revisions
+	woken     chan struct{}
+}
+
+func (t *tidier) wake(revision uint64) {
+	t.due.Store(revision)
+	select {
+	case t.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (t *tidier) busy() bool { return t.due.Load() != t.done.Load() }
+
+// keepTidy deletes the files that have been set aside, once their group proves that their member was removed.
+func (l *Local) keepTidy(ctx context.Context) {
+	for ctx.Err() == nil {
+		l.mu.Lock()
+		now, revision := l.site, l.tidier.due.Load()
+		l.mu.Unlock()
+		removed := func(folder string) bool { return now.wasRemoved(ctx, l.client, folder) }
+		if err := errors.Join(now.dir.deleteIn(now.dir.path("moved"), "", removed), now.dir.deleteIn(now.dir.path("data"), movedSuffix, removed)); err != nil {
+			l.log.Warn("the files of a replica that has left could not be deleted", "error", err)
+		}
+		l.tidier.done.Store(revision)
+		select {
+		case <-l.tidier.woken:
+		case <-time.After(tidyAgain):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// wasRemoved asks the leader, since the catalog only has the group's word. The leader of another history cannot say, as it may lack what the folder has.
+// The files also stay while a member is down, in case the shard needs them to recover.
+func (s *site) wasRemoved(ctx context.Context, client *adminapi.Client, folder string) bool {
+	owner, shard := s.ownerOf(folder)
+	if shard == nil {
+		return false
+	}
+	history, unread := wal.PeekHistory(disk.OS(), folder, owner)
+	ctx, cancel := context.WithTimeout(ctx, proofWait)
+	defer cancel()
+	for unread == nil {
+		_, report, err := client.Members(ctx, shard)
+		if err == nil && report.Settled && !slices.ContainsFunc(report.In(roster.Voter), func(id uint64) bool { return report.Health[id] == roster.Down }) {
+			return report.ProvesRemoval(owner.Replica) && (history.Name() == report.History || history == wal.History{})
+		}
+		if !pause.For(ctx, proofWait/40) {
+			break
+		}
+	}
+	return false
+}
+
+// deleteIn deletes the folders with a suffix that may go, at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
+func (d dir) deleteIn(root, suffix string, mayGo func(folder string) bool) error {
+	leavers, err := os.ReadDir(root)
+	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool {
+		return !strings.HasSuffix(entry.Name(), suffix) || !mayGo(filepath.Join(root, entry.Name()))
+	})
+	if err != nil || len(leavers) == 0 {
+		return err
+	}
+	paced, err := disk.ForReplica(disk.Options{Dir: root, RunDir: d.path("run"), Bulk: true})
+	if err != nil {
+		return err
+	}
+	for _, leaver := range leavers {
+		top := filepath.Join(root, leaver.Name())
+		err := filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || !entry.Type().IsRegular() {
+				return err
+			}
+			return paced.Remove(name)
+		})
+		if err := errors.Join(err, os.RemoveAll(top)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

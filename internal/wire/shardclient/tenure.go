@@ -1,0 +1,25 @@
+package shardclient
+
+import (
+	"cmp"
+	"context"
+)
+
+// A Tenure is a router's place in its cluster, which may have dropped it without its machine's knowledge.
+type Tenure interface {
+	// Name is what replicas are told.
+	Name() string
+	// Refused takes a replica's reason for turning the router away.
+	Refused(error)
+	// Await reports whether the router may open a connection for reads. It waits while that is in doubt.
+	Await(context.Context) bool
+}
+
+// nameless is the Tenure of a command or a replica.
+type nameless struct{}
+
+func (nameless) Name() string               { return "" }
+func (nameless) Refused(error)              {}
+func (nameless) Await(context.Context) bool { return true }
+
+func (c *Client) tenure() Tenure { return cmp.Or[Tenure](c.options.Tenure, nameless{}) }

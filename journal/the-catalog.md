@@ -1,0 +1,53 @@
+# The catalog
+
+**Problem.** Nobody owned the cluster's file. Supervisors passed copies around and voted on which was true, and a command was the controller for as long as its terminal lived.
+That code was outside the simulation, and gave 43 of the last 317 bugs. Nothing could heal, since nothing ran when no operator did.
+
+## Where the record lives
+
+Only the last option was built, so the others are judged by argument.
+
+| Option | For | Against |
+|---|---|---|
+| A hidden shard, as first designed | No new protocol. It has Txn, watches and the distrust of old disks | Its replicas are processes that a supervisor starts from the very file that they hold. To move one takes the controller, which needs that shard. Machines would still need a second way to get copies, and `keyspace up` three more processes and their ports |
+| The `default` shard | Nothing new at all | Clients' traffic and restores would reach the record, and a repair of that shard would need that shard |
+| etcd's Raft inside the supervisor | A library | A log, snapshots and changes of members for one value. The recovery of a distrusted disk would be written a second time |
+| **One value, with a decree of Paxos for each revision** | About 500 lines with no I/O. The message that commits a revision also carries it to every machine, and is their heartbeat. Any set of voters can follow any other in one step | Our own protocol. Each revision sends the whole state to each machine, though one that is slow skips revisions |
+
+## Why it holds
+
+The invariant is that two committed states of one lineage and revision are equal. So a machine may take a later copy from anybody.
+
+- **Changes of voters.** The voters of revision *n* decide *n*+1, and nothing else. Promises are collected anew for each revision, so quorums of different sets never have to meet.
+- **Old and empty disks.** A seat names a disk by a random token. A machine whose witness in shared memory cannot prove its disk draws a new token, so to Paxos the old acceptor has died. The next revision seats the new one.
+- **A power cut everywhere** leaves no token. All the seats' machines together are then a quorum, if most still have a disk. That contains every other quorum, so it errs only if a majority went back to older copies, which no shard survives either. With a machine missing, it takes `keyspace vouch`.
+- **A lone voter** is never reseated. If it were an old copy, that alone would commit a rival revision.
+- **Restores** found a new lineage, with an ID that its first leader draws. Machines of different lineages ignore each other's messages, and one leaves its own only for a later restore's.
+- **`recover --catalog`** jumps over 16 million revisions, so a lost voter that returns takes the new state.
+- **The controller** commits what it wants before anybody acts on it. Each order names the version of the roster that it expects, so a deposed leader's order is refused, or is undone by the next step.
+
+## What the simulation found
+
+It runs the real nodes and controller through crashes, partitions, late messages, old and empty disks, and commands. Raft groups are only rosters there.
+
+At revision 0 no seat has a token, and every founder counted as seated. In seed 10 a founder voted, went back to its disk from before the vote, and founded a second lineage with the third machine.
+A founder now counts only with its first token. After that, 400 seeds passed.
+
+## What is left
+
+- A founder that goes back to a disk from before the catalog existed looks like one that has never voted. If that happens while the only other machine that voted is down, two lineages result. The shards are unharmed. Delete `catalog.json` on the minority.
+- A lone voter that starts from an old copy takes commands until any other machine answers it.
+- A voter that is resumed with its memory from a snapshot of a virtual machine keeps its token. Replicas have the same limit.
+- Each machine still picks a restore's first revision by its own clock. The lineage only stops their files from mixing.
+
+## Tests that changed
+
+These are in `conformance/operate`. [The commands' entry](commands-on-the-catalog.md) has the others.
+
+| Test | Change, and why |
+|---|---|
+| `AMachineThatIsRestoredAgainAfterAnApply`, `AMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext`, `AWipedMachineWhoseFileNamesNoLivingPeer` | They marked known bugs, and now require the right outcome |
+| `TheGenerationOfAnInterruptedCommandIsNotUsedAgain`, `AMachineWithAnotherFileOfTheSameGenerationIsOutvoted` | Deleted, since two files of one generation cannot be committed. `OnlyOneOfTwoChangesFromOneFileIsMade` checks that |
+| `AWipedMachineDoesNotJoinThose…`, now `…DoesNotServeForThoseThatARestoreLeftBehind` | Weaker. An empty machine cannot tell this case from the one above, so it copies data for whoever claims it. It must still serve no client |
+| `MachinesLeftBehindByARestoreDoNotTakeItOver` | A split was refused while they ran. Their routers must now stop |
+| `AnUpgradedMachineLearnsWhatItMissed…` | A new supervisor no longer learns from old ones, so the test upgrades those too |
