@@ -146,6 +146,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
 - [one-name-each](one-name-each.md): Each word has one meaning.
 - [the-parts-of-a-store](the-parts-of-a-store.md): The state is split into parts that reach only what they need.
+- [the-parts-of-a-node](the-parts-of-a-node.md): So is consensus, and the simulation shows that no event moved.
 - [tests-that-lost-lines](tests-that-lost-lines.md): Tests that lost lines were compared for strictness.
 - [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): So were those that changed after 5fccd61.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.

@@ -37,20 +37,20 @@ type changes struct {
 func (n *Node) changingMembers() bool { return n.applied.Index < n.changes.proposedAt }
 
 // Roster returns the members as of the state that was last Applied. It returns nil while a newer snapshot is being installed.
-func (n *Node) Roster() *roster.Roster {
-	if n.applied.Index < n.members.active.index {
+func (v *view) Roster() *roster.Roster {
+	if v.applied.Index < v.members.active.index {
 		return nil
 	}
-	return new(n.members.active.Roster)
+	return new(v.members.active.Roster)
 }
 
 // Peers returns the replicas that the Node talks to, and has an address for.
-func (n *Node) Peers() []roster.Member {
-	return slices.DeleteFunc(n.members.peers(), func(m roster.Member) bool { return m.Address == "" })
+func (v *view) Peers() []roster.Member {
+	return slices.DeleteFunc(v.members.peers(), func(m roster.Member) bool { return m.Address == "" })
 }
 
 // PeerEdits rises whenever Peers may have changed.
-func (n *Node) PeerEdits() int { return n.members.edits }
+func (v *view) PeerEdits() int { return v.members.edits }
 
 // List tells the Node what a later cluster file says.
 func (n *Node) List(members []roster.Member, placement Placement) {
@@ -95,8 +95,8 @@ func (n *Node) Members() (roster.Report, error) {
 		switch p := n.peers[m.ID]; {
 		case m.ID == n.id:
 			report.Health[m.ID] = roster.Well
-		case !p.proven || n.now-p.heardAt >= n.timeout || p.heardAt <= n.election.electedAt: // at an election even a dead peer is taken to have been heard
-		case m.Role == roster.Voter && p.chart.illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
+		case !p.proven || n.now-p.heardAt >= n.timeout || p.heardAt <= n.electedAt: // at an election even a dead peer is taken to have been heard
+		case m.Role == roster.Voter && n.examiner.chartOf(m.ID).illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
 			report.Health[m.ID] = roster.Behind
 		default:
 			report.Health[m.ID] = roster.Well

@@ -14,44 +14,44 @@ import (
 const FoundingIndex = 1
 
 // founding reports whether this replica holds only what it was founded with, and nobody has vouched for that.
-func (n *Node) founding() bool { return n.last.Index == FoundingIndex && !n.recovery.forced }
+func (r *recovery) founding() bool { return r.last.Index == FoundingIndex && !r.forced }
 
 // awaitsRestoredPeers reports whether this replica holds a backup that the others may be about to get too.
-func (n *Node) awaitsRestoredPeers() bool { return n.founding() && n.Epoch != 0 && n.ID == 0 }
+func (r *recovery) awaitsRestoredPeers() bool { return r.founding() && r.Epoch != 0 && r.ID == 0 }
 
 // meetFounders reports whether the founders have yet to agree on their history.
-func (n *Node) meetFounders(reports map[uint64]heardReport) bool {
+func (r *recovery) meetFounders(reports map[uint64]heardReport) bool {
 	var absent, unlike []uint64
-	named, founders, agreed := wal.History{Epoch: n.Epoch, ID: n.Token}, 1, n.ID != 0
-	for _, id := range n.members.others {
-		switch r, answered := reports[id]; {
-		case !answered || (r.Last.Index == FoundingIndex && r.Token == 0):
+	named, founders, agreed := wal.History{Epoch: r.Epoch, ID: r.Token}, 1, r.ID != 0
+	for _, id := range r.members.others {
+		switch heard, answered := reports[id]; {
+		case !answered || (heard.Last.Index == FoundingIndex && heard.Token == 0):
 			absent = append(absent, id)
-		case r.history == n.History && (r.Last.Index > FoundingIndex || r.Forced):
+		case heard.history == r.History && (heard.Last.Index > FoundingIndex || heard.Forced):
 			return false // it has begun
-		case r.Last.Index == FoundingIndex && r.Origin == n.Origin && !r.Forced:
-			named.Epoch, named.ID = max(named.Epoch, r.history.Epoch), named.ID+r.Token
-			founders, agreed = founders+1, agreed && r.history == n.History
-		case r.Last.Index != 0:
+		case heard.Last.Index == FoundingIndex && heard.Origin == r.Origin && !heard.Forced:
+			named.Epoch, named.ID = max(named.Epoch, heard.history.Epoch), named.ID+heard.Token
+			founders, agreed = founders+1, agreed && heard.history == r.History
+		case heard.Last.Index != 0:
 			unlike = append(unlike, id)
-			named.Epoch = max(named.Epoch, r.history.Epoch+1)
+			named.Epoch = max(named.Epoch, heard.history.Epoch+1)
 		}
 	}
 	named.ID |= 1
 	switch {
-	case n.Token == 0:
+	case r.Token == 0:
 	case agreed:
 		return false
-	case len(unlike) > 0 && n.Epoch == 0:
-		n.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and moving their directories aside drops it", n.names(unlike)))
-	case len(unlike) > 0 && founders < n.members.quorum():
-		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or move this one's directory aside to keep their data", n.names(unlike)))
+	case len(unlike) > 0 && r.Epoch == 0:
+		r.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and moving their directories aside drops it", r.names(unlike)))
+	case len(unlike) > 0 && founders < r.members.quorum():
+		r.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or move this one's directory aside to keep their data", r.names(unlike)))
 	case len(absent) > 0:
-		n.waitForAbsent(absent)
-	case founders < n.members.quorum():
-		n.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(n.members.voters)))
-	case named != n.History:
-		n.enter(named, nil)
+		r.waitForAbsent(absent)
+	case founders < r.members.quorum():
+		r.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(r.members.voters)))
+	case named != r.History:
+		r.enter(named, nil)
 	}
 	return true
 }

@@ -15,10 +15,7 @@ const unhealthyTicks = 80
 
 type health struct {
 	disk, apply backlog
-	lateness    int // see Late
 	appliedAt   int
-	readableAt  uint64 // the state is too old to read until it has applied this index
-	headway     headway
 }
 
 // A backlog holds the tick at which each unfinished job was given out, oldest first.
@@ -34,7 +31,7 @@ func (b *backlog) age(now int) int {
 	return now - (*b)[0]
 }
 
-func (n *Node) backlogTicks() int { return max(n.health.disk.age(n.now), n.health.apply.age(n.now)) }
+func (v *view) backlogTicks() int { return max(v.health.disk.age(v.now), v.health.apply.age(v.now)) }
 
 // Status is a Node's account of itself.
 type Status struct {
@@ -64,7 +61,7 @@ func (n *Node) Status() Status {
 		Roster: n.members.active.Version, Voters: n.members.voters,
 	}
 	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
-	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
+	s.Readable = s.Proven && n.applied.Index >= n.recovery.readableAt
 	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
 		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks
 	return s
@@ -72,35 +69,35 @@ func (n *Node) Status() Status {
 
 // NeededFrom returns the first index that a responsive follower still needs from
 // this leader's log, so that it is kept. On any other replica it is past the log's end.
-func (n *Node) NeededFrom() uint64 {
-	from := n.last.Index + 1
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if n.role == raft.StateLeader && id != n.id && n.now-n.peers[id].heardAt < unhealthyTicks {
-			from = min(from, max(p.Match, p.PendingSnapshot, n.peers[id].applied)+1)
+func (v *view) NeededFrom() uint64 {
+	from := v.last.Index + 1
+	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if v.role == raft.StateLeader && id != v.id && v.now-v.peers[id].heardAt < unhealthyTicks {
+			from = min(from, max(p.Match, p.PendingSnapshot, v.peers[id].applied)+1)
 		}
 	})
 	return from
 }
 
 // HeldByAll returns the index through which every member has this leader's log. On any other replica it is 0.
-func (n *Node) HeldByAll() uint64 {
-	if n.role != raft.StateLeader {
+func (v *view) HeldByAll() uint64 {
+	if v.role != raft.StateLeader {
 		return 0
 	}
-	held := n.last.Index
-	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { held = min(held, p.Match) })
+	held := v.last.Index
+	v.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { held = min(held, p.Match) })
 	return held
 }
 
 // Unsent returns the committed entries [lo, hi) that this leader has yet to send
 // a follower, if that is far behind. Otherwise both are 0.
-func (n *Node) Unsent(follower uint64) (lo, hi uint64) {
+func (v *view) Unsent(follower uint64) (lo, hi uint64) {
 	const nearEntries = 64
-	if n.role != raft.StateLeader || n.AppliedBy(follower)+nearEntries >= n.applied.Index {
+	if v.role != raft.StateLeader || v.AppliedBy(follower)+nearEntries >= v.applied.Index {
 		return 0, 0
 	}
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if end := min(n.applied.Index, n.syncedIndex()); id == follower && p.Next <= end {
+	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if end := min(v.applied.Index, v.syncedIndex()); id == follower && p.Next <= end {
 			lo, hi = p.Next, end+1
 		}
 	})
@@ -108,8 +105,8 @@ func (n *Node) Unsent(follower uint64) (lo, hi uint64) {
 }
 
 // AppliedBy returns the index that a peer last said it had applied.
-func (n *Node) AppliedBy(id uint64) uint64 {
-	if p := n.peers[id]; p != nil {
+func (v *view) AppliedBy(id uint64) uint64 {
+	if p := v.peers[id]; p != nil {
 		return p.applied
 	}
 	return 0
@@ -117,10 +114,10 @@ func (n *Node) AppliedBy(id uint64) uint64 {
 
 // AppliedWithoutLeader returns the index that a quorum has applied, not counting
 // this replica. If there is no quorum without it, that is its own.
-func (n *Node) AppliedWithoutLeader() uint64 {
-	followers := slices.DeleteFunc(slices.Clone(n.members.voters), func(id uint64) bool { return id == n.id })
-	if len(followers) < n.members.quorum() {
-		return n.applied.Index
+func (v *view) AppliedWithoutLeader() uint64 {
+	followers := slices.DeleteFunc(slices.Clone(v.members.voters), func(id uint64) bool { return id == v.id })
+	if len(followers) < v.members.quorum() {
+		return v.applied.Index
 	}
-	return reachedBy(n.members.quorum(), followers, n.AppliedBy)
+	return reachedBy(v.members.quorum(), followers, v.AppliedBy)
 }

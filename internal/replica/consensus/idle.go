@@ -19,21 +19,21 @@ func (n *Node) SetIdle(idle bool) {
 	n.stepLocal(raftpb.MsgBeat, 0) // tells the followers
 }
 
-func (n *Node) heartbeatEvery() int {
-	if n.idle {
+func (v *view) heartbeatEvery() int {
+	if v.idle {
 		return idleHeartbeatTicks
 	}
 	return heartbeatTicks
 }
 
 // heardNow returns the tick from which silence counts, for a peer that has just been heard.
-func (n *Node) heardNow() int { return n.now + n.heartbeatEvery() - heartbeatTicks }
+func (v *view) heardNow() int { return v.now + v.heartbeatEvery() - heartbeatTicks }
 
 // QuietTicks returns how many of the coming ticks have nothing urgent to do. The
 // owner may sleep through them, if it makes up those that are due before any other call.
 func (n *Node) QuietTicks() int {
 	switch {
-	case !n.idle || n.sealing.tokens != nil:
+	case !n.idle || n.sealing.stopping():
 		return 0
 	case n.role == raft.StateLeader:
 		return idleHeartbeatTicks - 1 - n.now%idleHeartbeatTicks

@@ -79,7 +79,7 @@ func (n *Node) persist(job DiskJob) {
 }
 
 // CommittedWithout reports whether a quorum has committed an entry that this replica has yet to sync. Call it before Persisted.
-func (n *Node) CommittedWithout() bool { return n.commit > n.syncedIndex() }
+func (v *view) CommittedWithout() bool { return v.commit > v.syncedIndex() }
 
 // Persisted tells the Node that Write has carried out jobs.
 func (n *Node) Persisted(jobs ...DiskJob) {
@@ -142,6 +142,6 @@ func (n *Node) Applied(job ApplyJob, at Position) {
 	for _, m := range job.responses {
 		_ = n.raft.Step(m) // Raft's own message
 	}
-	n.releaseReads()
+	n.reads.releaseReads()
 	n.flush()
 }

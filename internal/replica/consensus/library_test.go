@@ -91,7 +91,7 @@ func TestTheLibraryVotesOnlyOnceItHasForgottenItsLeader(t *testing.T) {
 	}
 	ask()
 	s.expect(raft.StateFollower, term, 0)
-	s.forgetLeader("the script says so")
+	s.election.forgetLeader("the script says so")
 	ask()
 	s.expect(raft.StateFollower, term+1, 3, raftpb.MsgVoteResp)
 }

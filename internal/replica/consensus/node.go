@@ -15,7 +15,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -71,49 +70,53 @@ type Config struct {
 	InflightBytes uint64
 }
 
-// A Node is one replica's part in its shard's consensus.
+// A Node is one replica's part in its shard's consensus. It drives the Raft library, keeps the view
+// current, and tells its parts what has happened. A part reaches only what its own fields name.
 type Node struct {
-	name    func(id uint64) string
-	id      uint64
-	raft    *raft.RawNode
-	storage *storage
-	out     Outputs
-	rand    *rand.Rand
-	log     *slog.Logger
-	now     int // ticks
+	*view
+	storage   *storage
+	out       Outputs
+	changes   changes
+	deafUntil int // see StandDown
 
-	role         raft.StateType
-	term, leader uint64
-	idle         bool // the leader beats slowly; see idle.go
-	commit       uint64
-	last         Position // of the log, synced or not
-	applied      Position // of the state
-	peers        map[uint64]*peer
-
-	lineage
-	members             membership
-	changes             changes
-	timeout, minTimeout int // see timeout.go
-	election            election
-	recovery            recovery
-	health              health
-	policy              policy
-	sealing             sealing
-	unsynced            unsynced
-	reads               reads
+	election election
+	examiner examiner
+	reach    reach
+	policy   policy
+	keeper   keeper
+	recovery recovery
+	sealing  sealing
+	reads    reads
 }
 
-// A peer is what another replica last said of itself.
-type peer struct {
-	heardAt               int // its last Raft message
-	applied               uint64
-	proven                bool
-	diskTicks, applyTicks int // the ages of its oldest jobs
-	lateness              int
-	unreached             Set // by its routers
+// An actor is what the parts may ask of their Node. Any call may change the view, and call the parts.
+type actor interface {
+	Accepting() bool
+	send(to uint64, m Message)
+	persist(DiskJob)
+	flush()
+	stepLocal(t raftpb.MessageType, term uint64)
+	stepDown()
+	raiseTerm(term uint64)
+	leave(last func(Log) error)
+}
 
-	chart       chart // what this leader makes of it
-	nextProbeAt int   // see probes.go
+func assemble(c Config) *Node {
+	v := &view{id: c.ID, name: c.Name, rand: c.Rand, log: c.Logger, peers: map[uint64]*peer{}, minTimeout: electionTicks}
+	if c.Hasty {
+		v.minTimeout = hastyTicks
+	}
+	v.timeout, v.members = v.minTimeout, membership{self: c.ID, listed: c.Members}
+	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs}
+	n.keeper = keeper{view: v, kept: map[uint64]keptToken{}, clock: c.Clock}
+	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
+	n.sealing = sealing{view: v, node: n, keeper: &n.keeper, recovery: &n.recovery}
+	n.election = election{view: v, node: n, mayStand: n.recovery.mayLead}
+	n.reach = reach{view: v, node: n}
+	n.examiner = examiner{view: v, reach: &n.reach, charts: map[uint64]*chart{}}
+	n.policy = policy{view: v, node: n, reach: &n.reach, examiner: &n.examiner, Placement: c.Placement}
+	n.reads = reads{view: v}
+	return n
 }
 
 // New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
@@ -126,18 +129,10 @@ func New(c Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{
-		id: c.ID, name: c.Name, out: c.Outputs, rand: c.Rand, log: c.Logger,
-		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, minTimeout: electionTicks,
-	}
-	if c.Hasty {
-		n.minTimeout = hastyTicks
-	}
-	n.timeout, n.policy.Placement = n.minTimeout, c.Placement
+	n := assemble(c)
+	n.term, n.commit = hard.GetTerm(), hard.GetCommit()
 	n.unsynced.handedOut = snapshot.GetMetadata().GetIndex()
 	n.unsynced.released = n.unsynced.handedOut
-	n.storage = &storage{Log: c.Log, applied: &n.applied}
-	n.members = membership{self: c.ID, listed: c.Members}
 	n.members.restore(snapshot.GetMetadata())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {
 		return nil, err
@@ -152,7 +147,6 @@ func New(c Config) (*Node, error) {
 		n.members.appended(logged)
 	}
 	n.meetPeers()
-	n.sealing = sealing{kept: map[uint64]keptToken{}, clock: c.Clock}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
@@ -167,9 +161,9 @@ func New(c Config) (*Node, error) {
 	if !raft.IsEmptySnap(snapshot) {
 		n.apply(ApplyJob{Restore: true})
 	}
-	n.health.readableAt = n.commit
-	n.startRecovery(c.Log.Standing())
-	n.election = election{heardLeaderAt: -maxTimeoutTicks, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
+	n.recovery.readableAt = n.commit
+	n.recovery.startRecovery(c.Log.Standing())
+	n.election.timers = timers{heardLeaderAt: -maxTimeoutTicks, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
 	return n, nil
 }
 
@@ -179,15 +173,52 @@ func (n *Node) Tick() {
 		return
 	}
 	n.now++
-	n.fadeTimeout()
-	n.tickRecovery()
+	n.election.fadeTimeout()
+	n.recovery.tickRecovery()
 	if n.role == raft.StateLeader {
 		n.tickLeader()
 	} else {
-		n.tickFollower()
+		n.election.tickFollower()
 	}
-	if n.flush(); n.sealing.tokens != nil && !n.retired {
-		n.tickStop()
+	if n.flush(); n.sealing.stopping() && !n.retired {
+		n.sealing.tickStop()
+	}
+}
+
+func (n *Node) tickLeader() {
+	if !n.election.keepsQuorum() {
+		return
+	}
+	if n.now%n.heartbeatEvery() == 0 {
+		n.stepLocal(raftpb.MsgBeat, 0)
+	}
+	n.policy.tickPolicy()
+	n.recovery.renewTermForRecovery()
+	if n.role == raft.StateLeader {
+		n.election.resignIfStuck()
+	}
+}
+
+// leadershipChanged runs when the role, the term or the known leader has changed.
+func (n *Node) leadershipChanged(newTerm bool) {
+	n.reads.failReads()
+	n.idle, n.changes = false, changes{}
+	n.recovery.changedAt, n.election.headway = n.now, headway{at: n.now}
+	n.policy.startPolicy()
+	n.keeper.noteLeader()
+	if newTerm {
+		n.election.termBegan()
+	}
+	switch {
+	case n.role == raft.StateLeader:
+		n.log.Info("elected leader", "term", n.term)
+		n.election.won()
+		n.electedAt, n.recovery.forced = n.now, false
+		for _, p := range n.peers {
+			p.heardAt = n.now // they get a full timeout to answer
+		}
+	case n.leader != 0:
+		n.log.Info("following", "leader", n.name(n.leader), "term", n.term)
 	}
 }
 
@@ -198,8 +229,8 @@ func (n *Node) Step(m Message) {
 		return
 	}
 	if m.History != n.History {
-		if n.strangerAt = n.now; m.Report != nil {
-			n.hearReport(m.From, m.History, *m.Report)
+		if n.recovery.strangerAt = n.now; m.Report != nil {
+			n.recovery.hearReport(m.From, m.History, *m.Report)
 			n.flush()
 		}
 		return
@@ -211,26 +242,26 @@ func (n *Node) Step(m Message) {
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
 	case m.Report != nil:
-		n.hearReport(m.From, m.History, *m.Report)
+		n.recovery.hearReport(m.From, m.History, *m.Report)
 	case m.Welcome != nil:
-		n.hearWelcome(m.From, *m.Welcome)
+		n.recovery.hearWelcome(m.From, *m.Welcome)
 	case m.Seal != nil:
-		n.hearSealRequest(m.From, *m.Seal)
+		n.sealing.hearSealRequest(m.From, *m.Seal)
 	case m.Resigned != 0 && m.Resigned == n.term:
-		n.leaderResigned(m.From)
+		n.election.leaderResigned(m.From)
 	}
 	n.flush()
 }
 
 func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
-	if !n.mayHear(m) {
+	if !n.recovery.mayHear(m) {
 		return
 	}
 	from.heardAt = n.heardNow()
 	switch t := m.GetType(); {
 	case t == raftpb.MsgPreVote:
-		n.forgetSilentLeader(n.timeout * 2 / 3) // replicas' ticks differ in phase and rate
-		n.adjustTurn(m)
+		n.election.forgetSilentLeader(n.timeout * 2 / 3) // replicas' ticks differ in phase and rate
+		n.election.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
 	case n.repeatsAProbe(from, m):
@@ -241,7 +272,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
 		n.idle = idle
-		n.heardLeader()
+		n.election.heardLeader()
 	}
 }
 
@@ -263,17 +294,28 @@ func (n *Node) raiseTerm(term uint64) {
 	}
 }
 
-// Serving reports whether the Node leads and has applied all that earlier leaders committed.
-func (n *Node) Serving() bool { return n.role == raft.StateLeader && n.applied.Term == n.term }
+// stepDown makes the leader a follower in its own term.
+func (n *Node) stepDown() {
+	// The first check marks every follower inactive, and the second acts on that.
+	n.stepLocal(raftpb.MsgCheckQuorum, 0)
+	n.stepLocal(raftpb.MsgCheckQuorum, 0)
+	if n.role == raft.StateLeader { // the only voter is its own quorum
+		n.raiseTerm(n.term + 1)
+	}
+}
+
+// leave ends the Node's part in Raft. The last job follows all that it may have acknowledged.
+func (n *Node) leave(last func(Log) error) {
+	n.reads.failReads()
+	n.retired, n.role, n.leader = true, raft.StateFollower, 0
+	n.persist(DiskJob{change: last})
+}
 
 // Accepting reports whether Propose would succeed. It differs from Serving during
 // a handover or a change of members.
 func (n *Node) Accepting() bool {
 	return n.Serving() && n.policy.handoverTo == 0 && !n.changingMembers()
 }
-
-// Term returns the Node's current term.
-func (n *Node) Term() uint64 { return n.term }
 
 // Propose appends an entry and returns its index. The entry is applied at that
 // index or, once the Node has stopped Serving in this term, perhaps never.
@@ -291,7 +333,7 @@ func (n *Node) PeerLost(id uint64) {
 		return
 	}
 	n.raft.ReportUnreachable(id)
-	n.leaderGone(id, "its connection closed")
+	n.election.leaderGone(id, "its connection closed")
 	n.flush()
 }
 
@@ -323,10 +365,10 @@ func (n *Node) flush() {
 			n.dispatch(m)
 		}
 		for range ready.ReadStates {
-			n.readRoundConfirmed()
+			n.reads.readRoundConfirmed()
 		}
 		n.applyUnsynced()
-		n.checkProof()
+		n.recovery.checkProof()
 		if err := n.storage.failed; err != nil && !n.retired {
 			n.leave(func(Log) error { return err })
 		}
@@ -339,18 +381,18 @@ func (n *Node) dispatch(m *raftpb.Message) {
 		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 			n.members.restore(meta)
-			n.logReplaced(0)
+			n.recovery.logReplaced(0)
 			n.meetPeers()
-			clear(n.sealing.kept)
+			n.keeper.dropTokens()
 			n.unsynced = unsynced{handedOut: meta.GetIndex(), released: n.unsynced.released}
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
-			n.logReplaced(entries[0].GetIndex())
+			n.recovery.logReplaced(entries[0].GetIndex())
 			n.unsynced.add(entries)
 			if n.members.appended(entries) {
 				n.meetPeers()
-				clear(n.sealing.kept)
+				n.keeper.dropTokens()
 			}
 		}
 		n.persist(DiskJob{append: m})
@@ -364,20 +406,12 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	}
 }
 
-func (n *Node) names(ids []uint64) string {
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = n.name(id)
-	}
-	return strings.Join(names, ", ")
-}
-
 func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
-	m.AppliedTerm, m.Lateness = n.applied.Term, n.health.lateness
-	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.unreached()
+	m.AppliedTerm, m.Lateness = n.applied.Term, n.examiner.lateness
+	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m
 }

@@ -17,7 +17,7 @@ func TestFailingHandoversLeaveTimeForWrites(t *testing.T) {
 			answer := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &s.id, Term: new(s.Term())}
 			s.Step(Message{From: from, Proven: true, Applied: s.applied.Index, Unreached: 1 << s.id, Raft: answer})
 		}
-		s.tickPolicy()
+		s.policy.tickPolicy()
 		if s.sync(); s.policy.handoverTo != 0 {
 			held++
 			if tick > ticks/2 {
@@ -36,7 +36,7 @@ func TestPeersThatOnlyWaitDoNotMakeAReplicaLookSlow(t *testing.T) {
 		s := leaderScript(t)
 		quick, slow := s.members.others[0], s.members.others[1]
 		for _, id := range s.members.voters {
-			s.chartOf(id).peak = 6
+			s.examiner.chartOf(id).peak = 6
 		}
 		for wait := 1; wait <= 16; wait++ {
 			s.now++
@@ -45,9 +45,9 @@ func TestPeersThatOnlyWaitDoNotMakeAReplicaLookSlow(t *testing.T) {
 				m.Raft = &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &s.id, Term: new(s.Term())}
 				s.Step(m)
 			}
-			s.examine()
+			s.examiner.examine()
 		}
-		if got := s.chartOf(slow).illness; got != want {
+		if got := s.examiner.chartOf(slow).illness; got != want {
 			t.Errorf("while its peer applies %d entries a tick, its illness is %q", headway, got)
 		}
 	}

@@ -4,6 +4,8 @@ import "example.com/keyspace.git/internal/wire/shardapi"
 
 // reads holds linearizable reads. Each passes through the first three lists in turn.
 type reads struct {
+	*view
+
 	next      []read // arrived after the round under way began
 	inRound   []read // wait for a quorum to confirm that we still lead
 	confirmed []read // wait for the state
@@ -26,14 +28,16 @@ func (n *Node) Read(done func(ok bool)) {
 		return
 	}
 	n.reads.next = append(n.reads.next, read{index: n.last.Index, done: done})
-	n.startReadRound()
+	n.reads.startReadRound()
 	n.flush()
 }
 
 // ReadWithProposal is Read for one that began before the entry that has just been proposed. It needs no round of its own:
 // if that entry commits, no later leader had committed any when it was made.
-func (n *Node) ReadWithProposal(done func(ok bool)) {
-	n.reads.withEntries = append(n.reads.withEntries, read{index: n.last.Index, done: done})
+func (n *Node) ReadWithProposal(done func(ok bool)) { n.reads.readWithProposal(done) }
+
+func (r *reads) readWithProposal(done func(ok bool)) {
+	r.withEntries = append(r.withEntries, read{index: r.last.Index, done: done})
 }
 
 // Vouches stands in for a round of Read, for a reader that asks the replicas itself. If a reign's leader and
@@ -52,38 +56,36 @@ func (n *Node) Vouches(r shardapi.Reign) bool {
 
 // startReadRound asks a quorum on behalf of the reads that are waiting. Raft
 // repeats the question with each heartbeat, and forgets it when the term ends.
-func (n *Node) startReadRound() {
-	if r := &n.reads; len(r.inRound) == 0 && len(r.next) > 0 {
+func (r *reads) startReadRound() {
+	if len(r.inRound) == 0 && len(r.next) > 0 {
 		r.inRound, r.next = r.next, nil
-		n.raft.ReadIndex(nil)
+		r.raft.ReadIndex(nil)
 	}
 }
 
-func (n *Node) readRoundConfirmed() {
-	r := &n.reads
+func (r *reads) readRoundConfirmed() {
 	r.confirmed, r.inRound = append(r.confirmed, r.inRound...), nil
-	n.releaseReads()
-	n.startReadRound()
+	r.releaseReads()
+	r.startReadRound()
 }
 
-func (n *Node) releaseReads() {
-	r := &n.reads
-	r.confirmed, r.withEntries = n.releaseApplied(r.confirmed), n.releaseApplied(r.withEntries)
+func (r *reads) releaseReads() {
+	r.confirmed, r.withEntries = r.releaseApplied(r.confirmed), r.releaseApplied(r.withEntries)
 }
 
-func (n *Node) releaseApplied(list []read) (rest []read) {
-	for ; len(list) > 0 && list[0].index <= n.applied.Index; list = list[1:] {
+func (r *reads) releaseApplied(list []read) (rest []read) {
+	for ; len(list) > 0 && list[0].index <= r.applied.Index; list = list[1:] {
 		list[0].done(true)
 		list[0].done = nil
 	}
 	return list
 }
 
-func (n *Node) failReads() {
-	for _, list := range [][]read{n.reads.withEntries, n.reads.confirmed, n.reads.inRound, n.reads.next} {
+func (r *reads) failReads() {
+	for _, list := range [][]read{r.withEntries, r.confirmed, r.inRound, r.next} {
 		for _, r := range list {
 			r.done(false)
 		}
 	}
-	n.reads = reads{}
+	*r = reads{view: r.view}
 }

@@ -46,23 +46,53 @@ type chart struct {
 	markedAt int
 }
 
+// An examiner keeps a leader's charts.
+type examiner struct {
+	*view
+	reach *reach
+
+	charts         map[uint64]*chart
+	lateness       int // see Late
+	answeringTicks int // how long large replies have lately held up this replica's state
+}
+
+func (x *examiner) startCharts() {
+	*x.chartOf(x.id) = chart{wellAt: x.now}
+	for id := range x.peers {
+		*x.chartOf(id) = chart{wellAt: x.now, markedAt: x.now}
+	}
+}
+
+func (x *examiner) chartOf(id uint64) *chart {
+	if x.charts[id] == nil {
+		x.charts[id] = new(chart)
+	}
+	return x.charts[id]
+}
+
+// handoverFailed has both ends of a handover judged afresh.
+func (x *examiner) handoverFailed(to uint64) {
+	own := x.chartOf(x.id)
+	own.score, own.illness, x.chartOf(to).wellAt = 0, "", x.now
+}
+
 // examine updates every voter's chart.
-func (n *Node) examine() {
+func (x *examiner) examine() {
 	var causes [8]Illness
-	for i, id := range n.members.voters {
-		c := n.chartOf(id)
-		c.wait, causes[i%len(causes)] = n.longestWait(id, c)
-		n.fadePeak(id, c)
+	for i, id := range x.members.voters {
+		c := x.chartOf(id)
+		c.wait, causes[i%len(causes)] = x.longestWait(id, c)
+		x.fadePeak(id, c)
 		c.peak = min(max(c.peak, c.wait), maxTimeoutTicks)
 	}
-	for i, id := range n.members.voters {
-		c := n.chartOf(id)
-		if id != n.id && !n.isFit(id) {
-			*c = chart{wellAt: n.now, markedAt: n.now, illness: c.illness, score: c.score}
+	for i, id := range x.members.voters {
+		c := x.chartOf(id)
+		if id != x.id && !x.isFit(id) {
+			*c = chart{wellAt: x.now, markedAt: x.now, illness: c.illness, score: c.score}
 			continue
 		}
-		excess := n.excessWait(id)
-		if id == n.id && n.starved() {
+		excess := x.excessWait(id)
+		if id == x.id && x.starved() {
 			excess, causes[i%len(causes)] = max(excess, sickScore/starvedFactor), Starved
 		}
 		if excess > 0 {
@@ -72,42 +102,35 @@ func (n *Node) examine() {
 		}
 		if c.score >= sickScore && c.illness == "" {
 			c.illness = causes[i%len(causes)]
-			n.log.Warn("a replica is sick", "replica", n.name(id), "why", c.illness)
+			x.log.Warn("a replica is sick", "replica", x.name(id), "why", c.illness)
 		} else if c.score == 0 {
 			c.illness = ""
 		}
-		if c.illness != "" || n.isUnreached(id) {
-			c.wellAt = n.now
+		if c.illness != "" || x.reach.isUnreached(id) {
+			c.wellAt = x.now
 		}
 	}
 }
 
 // fadePeak is slow for a replica that has applied nothing new. It may only be waiting for the others, which does not show that it is quick.
-func (n *Node) fadePeak(id uint64, c *chart) {
-	applied := n.AppliedBy(id)
-	if id == n.id {
-		applied = n.applied.Index
+func (x *examiner) fadePeak(id uint64, c *chart) {
+	applied := x.AppliedBy(id)
+	if id == x.id {
+		applied = x.applied.Index
 	}
-	if n.now%idleFadeTicks == 0 || n.now%fadeTicks == 0 && applied != c.fadedAt {
+	if x.now%idleFadeTicks == 0 || x.now%fadeTicks == 0 && applied != c.fadedAt {
 		c.peak, c.fadedAt = c.peak-1, applied
 	}
 }
 
-func (n *Node) chartOf(id uint64) *chart {
-	if id == n.id {
-		return &n.policy.chart
-	}
-	return &n.peers[id].chart
-}
-
 // longestWait returns the age of a replica's oldest unfinished work, and the illness that this would be a sign of.
-func (n *Node) longestWait(id uint64, c *chart) (int, Illness) {
-	disk, apply, behind := n.health.disk.age(n.now), n.health.apply.age(n.now), 0
-	if p := n.peers[id]; p != nil {
+func (x *examiner) longestWait(id uint64, c *chart) (int, Illness) {
+	disk, apply, behind := x.health.disk.age(x.now), x.health.apply.age(x.now), 0
+	if p := x.peers[id]; p != nil {
 		if p.applied >= c.mark {
-			c.mark, c.markedAt = n.applied.Index, n.now
+			c.mark, c.markedAt = x.applied.Index, x.now
 		}
-		disk, apply, behind = p.diskTicks, p.applyTicks, n.now-c.markedAt-reportTicks-n.extraTimeout()
+		disk, apply, behind = p.diskTicks, p.applyTicks, x.now-c.markedAt-reportTicks-x.extraTimeout()
 	}
 	switch wait := max(disk, apply, behind); {
 	case 2*disk >= wait:
@@ -120,44 +143,61 @@ func (n *Node) longestWait(id uint64, c *chart) (int, Illness) {
 }
 
 // excessWait returns by how much a replica's wait exceeds what is allowed beside the quickest peers that would make a quorum with it.
-func (n *Node) excessWait(id uint64) int {
+func (x *examiner) excessWait(id uint64) int {
 	peaks := make([]int, 0, 8)
-	for _, other := range n.members.voters {
-		if other != id && (other == n.id || n.isFit(other)) {
-			peaks = append(peaks, n.chartOf(other).peak)
+	for _, other := range x.members.voters {
+		if other != id && (other == x.id || x.isFit(other)) {
+			peaks = append(peaks, x.chartOf(other).peak)
 		}
 	}
 	if len(peaks) == 0 {
 		return 0
 	}
 	slices.Sort(peaks)
-	wait, usual := n.chartOf(id).wait, peaks[min(n.members.quorum()-1, len(peaks))-1]
-	if id == n.id {
+	wait, usual := x.chartOf(id).wait, peaks[min(x.members.quorum()-1, len(peaks))-1]
+	if id == x.id {
 		// Followers' reports may be out of date, so the leader blames itself only if one of them is also ahead of it.
-		if to := n.successor(); to == 0 || n.peers[to].applied <= min(n.applied.Index, n.syncedIndex()) {
+		if to := x.successor(); to == 0 || x.peers[to].applied <= min(x.applied.Index, x.syncedIndex()) {
 			return 0
 		}
 		// Count the disk's wait only up to the last entry applied: until then the followers were committing without it.
-		wait = max(n.health.disk.age(n.health.appliedAt), n.health.apply.age(n.now))
-		usual = max(usual, n.policy.answeringTicks)
+		wait = max(x.health.disk.age(x.health.appliedAt), x.health.apply.age(x.now))
+		usual = max(usual, x.answeringTicks)
 	}
-	return wait - 2*usual - allowedTicks - n.extraTimeout()
+	return wait - 2*usual - allowedTicks - x.extraTimeout()
 }
 
 // SetAnswering tells a leader, before each tick, whether its state is building large replies. Followers are spared
 // that work and so get ahead. It is not counted as sickness, since any other leader would have the same work.
-func (n *Node) SetAnswering(answering bool) {
-	if p := &n.policy; answering {
-		p.answeringTicks = max(p.answeringTicks, n.health.apply.age(n.now))
-	} else if len(n.health.apply) == 0 || n.now%2 == 0 {
-		p.answeringTicks = max(p.answeringTicks-1, 0)
+func (n *Node) SetAnswering(answering bool) { n.examiner.setAnswering(answering) }
+
+func (x *examiner) setAnswering(answering bool) {
+	if answering {
+		x.answeringTicks = max(x.answeringTicks, x.health.apply.age(x.now))
+	} else if len(x.health.apply) == 0 || x.now%2 == 0 {
+		x.answeringTicks = max(x.answeringTicks-1, 0)
 	}
 }
 
 // IllnessOf returns what this leader finds slow on a replica that is answering. Other replicas find nothing.
-func (n *Node) IllnessOf(id uint64) Illness {
-	if !n.Serving() || (id != n.id && !n.isFit(id)) {
+func (n *Node) IllnessOf(id uint64) Illness { return n.examiner.illnessOf(id) }
+
+func (x *examiner) illnessOf(id uint64) Illness {
+	if !x.Serving() || (id != x.id && !x.isFit(id)) {
 		return ""
 	}
-	return n.chartOf(id).illness
+	return x.chartOf(id).illness
+}
+
+// stalled reports whether clients are waiting for this leader, or will be once its unsynced entries fill their room.
+func (x *examiner) stalled() bool {
+	return x.excessWait(x.id) > 0 && (!x.Serving() || x.now-x.health.appliedAt >= stallTicks || x.health.disk.age(x.now) >= 2*stallTicks)
+}
+
+// successor returns the follower that could best lead, or 0. It is a sick one only if all are, and a stranded one only if this replica is too.
+func (x *examiner) successor() uint64 {
+	if id := x.bestOf(x.members.voters, func(id uint64) bool { return x.chartOf(id).wellAt < x.now }); id != 0 {
+		return id
+	}
+	return x.bestOf(x.members.voters, func(id uint64) bool { return !x.peers[id].unreached.Has(id) || x.reach.unreached().Has(x.id) })
 }

@@ -12,17 +12,19 @@ const (
 )
 
 // Late tells the Node, before a tick, how long its process has waited for a core.
-func (n *Node) Late(lateness int) {
-	n.health.lateness += (min(lateness, mostLateness) - n.health.lateness) / latenessSpan
+func (n *Node) Late(lateness int) { n.examiner.noteLate(lateness) }
+
+func (x *examiner) noteLate(lateness int) {
+	x.lateness += (min(lateness, mostLateness) - x.lateness) / latenessSpan
 }
 
 // starved reports whether this leader has much less CPU than the peers that would go on without it.
-func (n *Node) starved() bool {
+func (x *examiner) starved() bool {
 	better := 0
-	for _, id := range n.members.voters {
-		if id != n.id && n.isFit(id) && starvedFactor*n.peers[id].lateness < n.health.lateness {
+	for _, id := range x.members.voters {
+		if id != x.id && x.isFit(id) && starvedFactor*x.peers[id].lateness < x.lateness {
 			better++
 		}
 	}
-	return n.health.lateness >= StarvedLateness && better >= n.members.quorum()
+	return x.lateness >= StarvedLateness && better >= x.members.quorum()
 }

@@ -13,17 +13,17 @@ const (
 )
 
 // outlasted raises the timeout after a silence of so many ticks from peers that were alive all along.
-func (n *Node) outlasted(ticks int) {
+func (e *election) outlasted(ticks int) {
 	if ticks < maxTimeoutTicks { // any longer is an outage
-		n.timeout = max(n.timeout, min(2*ticks, maxTimeoutTicks))
+		e.timeout = max(e.timeout, min(2*ticks, maxTimeoutTicks))
 	}
 }
 
-func (n *Node) fadeTimeout() {
-	if n.now%timeoutFadeTicks == 0 {
-		n.timeout = max(n.timeout-1, n.minTimeout)
+func (e *election) fadeTimeout() {
+	if e.now%timeoutFadeTicks == 0 {
+		e.timeout = max(e.timeout-1, e.minTimeout)
 	}
 }
 
 // extraTimeout returns how far the timeout is above its minimum.
-func (n *Node) extraTimeout() int { return n.timeout - n.minTimeout }
+func (v *view) extraTimeout() int { return v.timeout - v.minTimeout }

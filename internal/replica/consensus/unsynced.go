@@ -53,12 +53,12 @@ func (u *unsynced) synced(last *raftpb.Entry) {
 }
 
 // syncedIndex returns where the log on disk ends.
-func (n *Node) syncedIndex() uint64 { return n.last.Index - uint64(len(n.unsynced.entries)) }
+func (v *view) syncedIndex() uint64 { return v.last.Index - uint64(len(v.unsynced.entries)) }
 
 // Unsynced returns those of the entries [lo, hi) that are not on disk yet. It reports false if the log ends before hi.
-func (n *Node) Unsynced(lo, hi uint64) ([]*raftpb.Entry, bool) {
-	u := &n.unsynced
-	return slices.Clone(u.entries[u.before(lo):u.before(hi)]), hi <= n.last.Index+1
+func (v *view) Unsynced(lo, hi uint64) ([]*raftpb.Entry, bool) {
+	u := &v.unsynced
+	return slices.Clone(u.entries[u.before(lo):u.before(hi)]), hi <= v.last.Index+1
 }
 
 // applyUnsynced hands out the committed entries that wait only for this leader's disk. A change of members waits for the library.
@@ -91,4 +91,4 @@ func (u *unsynced) notHandedOut(entries []*raftpb.Entry) []*raftpb.Entry {
 
 // MaySnapshot reports whether a snapshot at an applied index may replace the log up to there.
 // On a leader that is ahead of its disk, the library has yet to read those entries.
-func (n *Node) MaySnapshot(index uint64) bool { return index <= n.unsynced.released }
+func (v *view) MaySnapshot(index uint64) bool { return index <= v.unsynced.released }
