@@ -18,7 +18,6 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
-	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -73,19 +72,15 @@ type Client struct {
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
-
-	settler *rounds.Asker[shardapi.Reply]
-	unheard []atomic.Bool // for each stripe, whether the ordering group had to settle it the last time
 }
 
 // New returns a Client, which takes over the clients of the groups.
 func New(order Shard, stripes []Shard) *Client {
-	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[shardapi.Reply](), unheard: make([]atomic.Bool, len(stripes))}
+	c := &Client{order: order, stripes: stripes}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
-	c.running.Go(func() { c.settler.Run(c.ctx, c.settle) })
 	return c
 }
 
