@@ -10,7 +10,7 @@ import (
 	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
-// A get has a stripe excluded that does not report, and this one commits less often than that allows.
+// A get has writes skipped that it has waited too long for, and this stripe takes seconds for each.
 func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 	play(t, layout{stripes: 2, rate: 20}, func(s *stage) {
 		slow, client, key, other := s.groups()[0], s.Client(s.shard), s.keyIn(0, "slow"), s.keyIn(1, "other")

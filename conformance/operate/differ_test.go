@@ -288,7 +288,7 @@ func TestCheckComparesMoreThanKeys(t *testing.T) {
 	}
 }
 
-// A stripe runs no entry without its ordering group, which excludes one that routers cannot reach.
+// A stripe runs no entry without its ordering group.
 func TestAStripeThatServesNothingStillTakesAVerdict(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, stripes: 2}]\n"})

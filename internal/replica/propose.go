@@ -32,6 +32,9 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 		received.Reset()
 		return
 	}
+	if c.stripe != nil { // one void write would have its whole entry skipped
+		c.proposer.Void(c.stripe.progress().Floor())
+	}
 	c.proposer.Enqueue(&from.Router, received, c.now())
 	c.wakeProposerLocked()
 }

@@ -85,6 +85,9 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameHold {
 		return in.takeHold(payload)
 	}
+	if kind == shardapi.FrameRelease {
+		return in.takeRelease(payload)
+	}
 	if kind == shardapi.FrameDemand {
 		demand, err := shardapi.ParseDemand(payload)
 		in.received.AddDemand(demand)
@@ -115,6 +118,14 @@ func (in *intake) takeHold(payload []byte) error {
 	return err
 }
 
+func (in *intake) takeRelease(payload []byte) error {
+	release, err := shardapi.ParseRelease(payload)
+	if err == nil {
+		in.drive(func(n *consensus.Node) { in.proposer.Released(n, &in.from.Router, release, in.now()) })
+	}
+	return err
+}
+
 func (in *intake) pass() {
 	if in.received.Len() > 0 {
 		in.enqueue(in.from, &in.received)
@@ -129,7 +140,7 @@ func (in *intake) pass() {
 func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	op := w.Command.Op
 	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || op == shardapi.OpSweep ||
-		op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || w.Command.Session == 0 {
+		op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || op == shardapi.OpRaiseFloor || op == shardapi.OpExclude || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {
@@ -161,7 +172,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
-		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Relays: now < c.relayer.until,
+		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.stopped.Load(), Relays: now < c.relayer.until,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),
 		Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),

@@ -32,6 +32,8 @@ const (
 	// ordering group either. A follower owns up in half the time, so an outage of that group moves no leader.
 	strandedAfter  = 2 * time.Second
 	strandingEvery = 100 * time.Millisecond
+	// A leader that has run no entry for this long tells routers so, and reads of other stripes stop waiting for its writes.
+	stoppedAfter = 2300 * time.Millisecond
 	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
 	settleWithin = time.Second
 )
@@ -41,14 +43,14 @@ type stripe struct {
 	*core
 	order *shardclient.Client
 
-	unreported        chan struct{}
-	reported          atomic.Uint64                   // the index of the last entry that has been reported, or is being
-	compactTo         atomic.Int64                    // for the next report, or 0
-	disowned          atomic.Bool                     // the ordering group refused the last report
-	stalled           atomic.Int64                    // for how long it has held entries and run none
-	settled, answered atomic.Int64                    // for the next reports
-	everywhere        atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
-	fresh, quick      *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
+	unreported   chan struct{}
+	reported     atomic.Uint64                   // the index of the last entry that has been reported, or is being
+	compactTo    atomic.Int64                    // for the next report, or 0
+	disowned     atomic.Bool                     // the ordering group refused the last report
+	stalled      atomic.Int64                    // for how long it has held entries and run none
+	stopped      atomic.Bool                     // shardapi.Beacon.Stalled
+	everywhere   atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
+	fresh, quick *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -67,6 +69,21 @@ func (c *core) newStripe() *stripe {
 			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log,
 		}),
 	}
+}
+
+// beginOrdering has the Proposer give out permits, if the replica is an ordering group's.
+func (c *core) beginOrdering() {
+	if len(c.self.Shard.Stripes) == 0 {
+		return
+	}
+	tick := func() { c.drive(func(n *consensus.Node) { c.proposer.Tick(n, c.now()) }) }
+	c.proposer.Order(proposer.Ordering{
+		State: func() (uint64, int64) {
+			stats := c.store.Load().Stats()
+			return stats.Epoch, stats.Revision
+		},
+		TickIn: func(wait time.Duration) { time.AfterFunc(wait, func() { c.spawn(tick) }) },
+	})
 }
 
 // run returns when the core closes.
@@ -106,25 +123,25 @@ func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Loa
 func (c *core) unordered() bool { return c.stripe != nil && c.stripe.stalledFor() > strandedAfter }
 
 // strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
-// It also has a slow stripe report between its commits, and finds how far all replicas have come.
+// It also finds how far all replicas have come.
 func (s *stripe) strandingLoop() {
 	var ran shardapi.Mark
-	var pace commitPace
 	spreading := s.progress().Report
-	for ranAt, reachedAt := s.now(), s.now(); s.await(time.After(strandingEvery)); {
+	for ranAt, movedAt, reachedAt := s.now(), s.now(), s.now(); s.await(time.After(strandingEvery)); {
 		now, patience := s.now(), strandedAfter
-		if p := s.progress(); p.Ran != ran || p.Ran == p.Held {
+		p, leads := s.progress(), s.leads()
+		if p.Ran != ran || !leads {
+			movedAt = now
+		}
+		if s.stopped.Store(now-min(movedAt, ranAt) > stoppedAfter && p.Ran == ran); p.Ran != ran || p.Ran == p.Held {
 			ran, ranAt = p.Ran, now
 		}
 		s.stalled.Store(int64(now - ranAt))
-		if pace.wantsReport(s.progress().Held.Index, now) {
-			s.reportAgain()
-		}
 		spreading = s.followSpread(spreading)
 		if s.order.View().Healthy {
 			reachedAt = now
 		}
-		if !s.leads() {
+		if !leads {
 			patience /= 2
 		}
 		if now-reachedAt > patience {
@@ -152,7 +169,7 @@ func (s *stripe) wrap(entry []byte, b *proposer.Batch) []byte {
 	s.mu.Lock()
 	epoch := s.node.Status().Epoch
 	s.mu.Unlock()
-	return s.progress().Wrap(entry, epoch, b.Slots())
+	return s.progress().Wrap(entry, epoch, b.Slots(), b.Permit())
 }
 
 // hold is what a stripe does with a committed entry: it keeps it until it has revisions.
@@ -221,12 +238,11 @@ func (s *stripe) leads() bool {
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
-		settled, answered := time.Duration(s.settled.Load()), s.answered.Load() // first, so that Held is no older
 		report := s.progress().Report
 		if !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact, report.Settled, report.Answered = s.compactTo.Swap(0), settled, answered
+		report.Compact = s.compactTo.Swap(0)
 		if all := s.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged
 		}
@@ -240,12 +256,6 @@ func (s *stripe) reportLoop() {
 			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {
 				s.quick.Next()
 			}
-			if d.Settle != 0 && d.Settle != settled {
-				s.settle(&s.settled, int64(d.Settle))
-			}
-			if d.Asked != 0 && d.Asked != answered {
-				s.settle(&s.answered, d.Asked)
-			}
 		} else if reply.Code != shardapi.StripeAway && s.await(time.After(reportRetry)) {
 			s.reportAgain()
 		}
@@ -255,21 +265,6 @@ func (s *stripe) reportLoop() {
 func (s *stripe) reportAgain() {
 	s.reported.Store(math.MaxUint64)
 	signal(s.unreported)
-}
-
-// settle does what the ordering group asks of a stripe that it had excluded, or that a router cannot reach. If that fails, the next report is asked again.
-//
-// It reads no state, so unlike a read it needs only leadership. It must need no more: an incomplete state becomes
-// whole by running entries, and an excluded stripe runs none until it has settled.
-func (s *stripe) settle(reported *atomic.Int64, token int64) {
-	s.drive(func(n *consensus.Node) {
-		s.proposer.ReadAfterWrites(n, 1, s.now(), func(ok bool) {
-			if ok {
-				reported.Store(token)
-				s.reportAgain()
-			}
-		})
-	})
 }
 
 func (c *core) awaitSignal(wake <-chan struct{}) bool {
@@ -291,7 +286,7 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 	defer cancel()
 	for {
 		before := s.progress()
-		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: before.Append(nil), Linearizable: linearizable})
+		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: shardapi.Report{Stripe: before.Stripe, Done: before.Done}.Append(nil), Linearizable: linearizable})
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK || err != nil {
 			return shardapi.Resend
@@ -331,9 +326,9 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 	if !s.awaitSignal(pull.Done) || pull.Answer != shardapi.OK {
 		return false
 	}
-	for witnessed, deadline := s.progress().Witnessed, s.now()+settleWithin; ; {
+	for floorKept, deadline := s.progress().FloorKept, s.now()+settleWithin; ; {
 		p := s.progress()
-		if p.Ran.Slots >= held && p.Logged >= witnessed {
+		if p.Ran.Slots >= held && p.Logged >= floorKept {
 			return true
 		}
 		select {

@@ -77,17 +77,24 @@ func (s *testShard) holdReads(length time.Duration) {
 	s.must(err)
 	s.t.Cleanup(conn.Close)
 	go func() {
-		for last := shardapi.Stamp(0); ; {
-			conn.Send(shardapi.FrameHold, shardapi.Hold{Stamp: last, More: true}.Append)
+		release := shardapi.Release{Keeps: true}
+		conn.Send(shardapi.FrameRelease, release.Append)
+		for {
 			kind, payload, err := conn.Receive()
 			if err != nil {
 				return
 			}
-			if kind == shardapi.FrameRecall {
-				last, _ = shardapi.ParseStamp(payload)
-				conn.Send(shardapi.FrameHold, shardapi.Hold{Stamp: last, For: shardapi.LongestHold, More: true}.Append)
-				time.Sleep(length)
+			if permit, _ := shardapi.ParsePermit(payload); kind == shardapi.FramePermit {
+				release.Heard = permit.Stamp
 			}
+			if release.Released == release.Heard || conn.More() {
+				continue
+			}
+			for began := time.Now(); time.Since(began) < length; time.Sleep(10 * time.Millisecond) {
+				conn.Send(shardapi.FrameRelease, release.Append)
+			}
+			release.Released = release.Heard
+			conn.Send(shardapi.FrameRelease, release.Append)
 		}
 	}()
 }
@@ -124,7 +131,7 @@ func TestAStripeAnswersReadsThatItsOrderingGroupHolds(t *testing.T) {
 }
 
 // A replica on a full disk saves a snapshot without the history that has just been compacted.
-func TestAStripeEndsItsExclusionThoughItsSnapshotsLackHistory(t *testing.T) {
+func TestAStripeLogsAFloorThoughItsSnapshotsLackHistory(t *testing.T) {
 	t.Parallel()
 	s := startOrderingGroup(t, 2)
 	stripe, client := s.startStripe()
@@ -167,7 +174,9 @@ func TestAStripeEndsItsExclusionThoughItsSnapshotsLackHistory(t *testing.T) {
 		s.stop(r)
 		s.disk(r).full.Store(false)
 	})
-	do(s.client, shardapi.OpExclude, shardapi.Exclusion{Begun: true}.Append(nil), shardapi.OK)
+	deposed := s.leader() // its successor raises the floor
+	s.stop(deposed)
+	s.start(deposed)
 
 	each(s.start)
 	do(client, shardapi.OpPut, put, shardapi.OK)

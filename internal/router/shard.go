@@ -100,11 +100,11 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
 	s.groups = map[string]*shardclient.Client{}
-	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
-		s.groups[group.Name] = shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: group, Tenure: r.tenure, Trust: store, Log: r.log.With("shard", group.Name),
-		})
-		return s.groups[group.Name]
+	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store}
+	s.client = stripes.Connect(options, func(o shardclient.Options) *shardclient.Client {
+		o.Log = r.log.With("shard", o.Shard.Name)
+		s.groups[o.Shard.Name] = shardclient.New(o)
+		return s.groups[o.Shard.Name]
 	})
 	s.getWays = s.newGetWays(s.client)
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)

@@ -52,6 +52,8 @@ type Proposer struct {
 	readGatherer readGatherer
 	creditor     creditor
 	recalls      recalls
+	permits      *permits        // nil unless it orders a striped shard
+	floor        shardapi.Permit // no write with an earlier permit enters the queue
 
 	proposedAt  time.Duration
 	busyAt      time.Duration     // when a write last came, or leadership changed
@@ -78,7 +80,9 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	p.term, p.serving, p.busyAt = term, serving, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = newCreditor(p.policy)
-	p.growth.Store(0)
+	if p.growth.Store(0); p.permits != nil {
+		p.beginPermits(now)
+	}
 }
 
 // Enqueue takes the writes that a router has just sent, or turns them away. It leaves received empty.
@@ -93,16 +97,22 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 		return
 	}
 	p.busyAt = now
+	p.dropVoid(received)
 	if p.recalls.admit(from, received, now); received.Len() == 0 {
 		return
 	}
 	p.creditor.received(from, received)
 	p.growth.Add(received.Growth)
+	p.lastBatch(now).absorb(received)
+	p.countCalls()
+}
+
+// lastBatch returns the batch at the end of the queue, which has room.
+func (p *Proposer) lastBatch(now time.Duration) *Batch {
 	if len(p.queue) == 0 || p.queue[len(p.queue)-1].Full() {
 		p.queue = append(p.queue, newBatch(p.term, now))
 	}
-	p.queue[len(p.queue)-1].absorb(received)
-	p.countCalls()
+	return p.queue[len(p.queue)-1]
 }
 
 // readAfterQueue calls done(true) once the state shows the outcome of every write received so far.

@@ -49,6 +49,10 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, calls int, now time.Durati
 		done(false)
 		return
 	}
+	if p.permits != nil {
+		p.readAfterReleases(n, now, done)
+		return
+	}
 	p.recalls.next = append(p.recalls.next, p.countReads(calls, done))
 	p.Tick(n, now)
 }
@@ -57,7 +61,7 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, calls int, now time.Durati
 // and no router is writing. That counts as a read.
 func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duration) bool {
 	k := &p.recalls
-	if p.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || !n.Vouches(r) {
+	if p.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || p.needsReleases() || !n.Vouches(r) {
 		return false
 	}
 	k.passed = k.issue(now)
@@ -86,6 +90,9 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 
 // Tick lets reads go on that have waited long enough for routers. Call it every few tens of milliseconds.
 func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
+	if p.permits != nil {
+		p.tickPermits(n, now)
+	}
 	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; p.beginRound(now) {
 		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
 		for ; len(k.earlier) > 0 && !k.awaits(func(r *Router) bool { return r.released < k.earlier[0].stamp }); k.earlier = slices.Delete(k.earlier, 0, 1) {

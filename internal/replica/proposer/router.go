@@ -23,6 +23,7 @@ type Router struct {
 	account admission.Account
 	granted shardapi.Grant
 	recalled
+	holding holding
 }
 
 // Answer queues the answer to an attempt, until the next flush.

@@ -224,6 +224,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.comparison.run(c, s.position, &s.leases)
 	case shardapi.OpReport:
 		o.code = s.ordering.takeReport(c.Body)
+	case shardapi.OpRaiseFloor:
+		o.code = s.ordering.raiseFloor(c.Body)
 	case shardapi.OpExclude:
 		o.code, o.detail = s.ordering.exclude(c.Body)
 	case shardapi.OpDeleteAcross:

@@ -51,7 +51,7 @@ func TestASurvivorHoldsAllThatADirectiveProves(t *testing.T) {
 	defer survivor.Close()
 	var log []*raftpb.Entry
 	for i := range uint64(5) {
-		data := leader.Progress().Wrap(entryOf(time.Second, putCommand(fmt.Sprint(i), make([]byte, 1<<20), 0)), 0, 1)
+		data := leader.Progress().Wrap(entryOf(time.Second, putCommand(fmt.Sprint(i), make([]byte, 1<<20), 0)), 0, 1, shardapi.Permit{})
 		log = append(log, &raftpb.Entry{Index: new(i + 1), Term: new(uint64(1)), Data: data})
 		if err := leader.Hold(i+1, 1, data, nobodyWaits); err != nil {
 			t.Fatal(err)

@@ -72,7 +72,7 @@ func TestARecoveredStripeKeepsTheRevisionsThatItsPeersHadNotLogged(t *testing.T)
 			survivor := st.disk()
 			st.restore(committed)
 			p := st.Progress()
-			if err := st.Hold(p.Held.Index+1, p.Held.Term+1, p.Wrap(entryOf(0, putCommand("key", []byte("seen"), 0)), 0, 1), nobodyWaits); err != nil {
+			if err := st.Hold(p.Held.Index+1, p.Held.Term+1, p.Wrap(entryOf(0, putCommand("key", []byte("seen"), 0)), 0, 1, shardapi.Permit{}), nobodyWaits); err != nil {
 				s.Fatal(err)
 			}
 			s.report(st)

@@ -6,9 +6,14 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// skipHeldWrites has the first stripe excluded, and brings it back.
+// skipHeldWrites has the first stripe skip the writes that have no revision.
 func (s *stripedShard) skipHeldWrites() {
 	s.Helper()
+	if !s.stripes[0].former {
+		s.raiseFloor()
+		s.report(s.stripes[0])
+		return
+	}
 	s.excludeFirst()
 	settle, _ := s.reportSettled(s.stripes[0], 0)
 	s.reportSettled(s.stripes[0], settle)
@@ -16,7 +21,7 @@ func (s *stripedShard) skipHeldWrites() {
 
 // orderUnheard gives the first stripe's writes their revisions, and loses the answer.
 func (s *stripedShard) orderUnheard() {
-	s.do(shardapi.OpReport, s.stripes[0].Progress().Append(nil), shardapi.OK)
+	s.do(shardapi.OpReport, s.stripes[0].report().Append(nil), shardapi.OK)
 }
 
 func TestAStripeThatWasBehindSkipsWhatWasSkippedAndNoMore(t *testing.T) {
@@ -44,12 +49,13 @@ func TestAStripeThatWasBehindSkipsWhatWasSkippedAndNoMore(t *testing.T) {
 			return survivor
 		}},
 		"both skips of one exclusion": {want: "first[]", play: func(s *stripedShard, st *loneStripe) []byte {
+			st.former = true
 			st.commit(putCommand("first", nil, 0))
 			s.orderUnheard()
 			st.commit(putCommand("skipped", nil, 0))
 			s.excludeFirst()
 			s.orderUnheard()
-			r := st.Progress().Report
+			r := st.report()
 			r.Settled = s.ordering.ledgers[0].returnedAt
 			s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
 			st.commit(putCommand("skipped next", nil, 0))
@@ -89,18 +95,19 @@ func TestAStripeThatWasBehindSkipsWhatWasSkippedAndNoMore(t *testing.T) {
 		for when, logged := range map[string]bool{"at once": false, "after the lost replicas have logged it": true} {
 			for losers, orderToo := range map[string]bool{"the stripe": false, "the ordering group too": true} {
 				t.Run(name+"/"+when+"/"+losers, func(t *testing.T) {
-					s := newStripedShard(t, 2)
-					s.settle()
-					survivor := c.play(s, s.stripes[0])
-					if logged {
+					for _, s := range []*stripedShard{newFormerShard(t, 2), newPermittedShard(t, 2)} {
 						s.settle()
-					}
-					if s.recoverStripe(s.stripes[0], survivor); orderToo {
-						s.recoverOrder(s.disk())
-					}
-					s.settle()
-					if got := s.contents(); got != c.want {
-						t.Errorf("the shard has %s, want %s", got, c.want)
+						survivor := c.play(s, s.stripes[0])
+						if logged {
+							s.settle()
+						}
+						if s.recoverStripe(s.stripes[0], survivor); orderToo {
+							s.recoverOrder(s.disk())
+						}
+						s.settle()
+						if got := s.contents(); got != c.want {
+							t.Errorf("the shard has %s, want %s", got, c.want)
+						}
 					}
 				})
 			}

@@ -11,7 +11,7 @@ import (
 )
 
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
-// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, and exclusion.go for reads while one is away.
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, and floor.go for writes that were given up.
 
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
@@ -26,7 +26,8 @@ type ordering struct {
 	guard  *guard
 
 	ledgers []ledger // by stripe
-	term    uint64   // of the entry that is being applied
+	floors  floors
+	term    uint64 // of the entry that is being applied
 }
 
 // A ledger is what the ordering group knows of one stripe.
@@ -38,6 +39,9 @@ type ledger struct {
 	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
 	orphaned bool
 	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
+	floor    toldFloor
+	// Until its reports are permitted, it may have these.
+	permitted bool
 	exclusion
 	tickets
 	skips []skip // oldest first; only appended to and cut at the front
@@ -94,6 +98,11 @@ func (l *ledger) issue(d shardapi.Directive) {
 // changesOnlyLeases reports whether a directive changes no key and takes no revision. It still has a place among a stripe's entries.
 func changesOnlyLeases(d shardapi.Directive) bool {
 	return d.Kind == shardapi.AddLeases || d.Kind == shardapi.SealLease
+}
+
+// isNotice reports whether a directive only has a stripe remember something. After a recovery it is told what holds then.
+func isNotice(d shardapi.Directive) bool {
+	return d.Kind == shardapi.Witness || d.Kind == shardapi.BeginEra || d.Kind == shardapi.KeepFloor
 }
 
 // issueChange issues a directive that may change keys at its revision.
@@ -164,7 +173,13 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision {
 		o.compactTo(r.Compact)
 	}
-	o.orderOrSkip(l, r)
+	if r.Unpermitted {
+		o.orderOrSkip(l, r)
+		return shardapi.OK
+	}
+	l.endExclusions(&r)
+	o.tellFloor(l)
+	o.orderUnless(o.belowFloor, l, &r, r.Held)
 	return shardapi.OK
 }
 
@@ -259,14 +274,25 @@ func (o *ordering) deleteAcross(body []byte) shardapi.Code {
 	o.advance()
 	deletion := shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: o.revision, Keys: keys}
 	if slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.keepsPast }) {
-		for i := range o.ledgers {
-			deletion.Places = append(deletion.Places, o.ledgers[i].ordered)
-		}
+		deletion.Places = o.places()
 	}
 	for i := range o.ledgers {
 		o.ledgers[i].issueChange(deletion)
 	}
 	return shardapi.OK
+}
+
+// places returns, for each stripe, the last entry that has its revisions.
+func (o *ordering) places() (marks []shardapi.Mark) {
+	for i := range o.ledgers {
+		marks = append(marks, o.ledgers[i].ordered)
+	}
+	return marks
+}
+
+// owes reports whether a stripe has something to be told when it next reports.
+func (o *ordering) owes(l *ledger) bool {
+	return len(l.owedEnds)+len(l.owedLeases) > 0 || o.owesFloor(l)
 }
 
 // appendDirectives answers a Report.
@@ -284,19 +310,23 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 		list = list[min(r.Done-list[0].Number+1, uint64(len(list))):]
 	}
 	x.out = shardapi.Directives{
-		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted,
-		Owed: len(l.owedEnds)+len(l.owedLeases) > 0, Settle: l.returnedAt, Asked: l.awaited(),
+		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted, Owed: s.ordering.owes(l),
 	}.Append(x.out)
 	return shardapi.OK
 }
 
 func (x *execution) appendFrontier() shardapi.Code {
-	if x.store.ordering.ledgers == nil {
+	o := &x.store.ordering
+	if o.ledgers == nil {
 		return shardapi.Malformed
 	}
-	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(x.store.ordering.ledgers))}
-	for i := range f.Last {
-		f.Last[i] = x.store.ordering.ledgers[i].last
+	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(o.ledgers)), Terms: make([]uint64, len(o.ledgers))}
+	for i := range o.ledgers {
+		l := &o.ledgers[i]
+		floorLogged := l.floor.number <= l.issued-uint64(len(l.queue))
+		if f.Last[i] = l.last; floorLogged && !o.owes(l) && !l.away(o.clock) {
+			f.Terms[i] = l.ordered.Term
+		}
 	}
 	x.out = f.Append(x.out)
 	return shardapi.OK

@@ -59,7 +59,7 @@ func (p past) each(number uint64, use func(shardapi.Directive)) (ok bool) {
 
 func (l *ledger) remember(d shardapi.Directive) {
 	switch d.Places = nil; {
-	case !l.keepsPast || d.Kind == shardapi.RunEntries || d.Kind == shardapi.SkipEntries || d.Kind == shardapi.Witness || d.Kind == shardapi.BeginEra:
+	case !l.keepsPast || d.Kind == shardapi.RunEntries || d.Kind == shardapi.SkipEntries || isNotice(d):
 	case d.Kind == shardapi.DeleteKeys:
 		l.noteForgotten(l.deletes.add(&d, mostPastBytes))
 	default:

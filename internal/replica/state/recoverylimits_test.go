@@ -138,7 +138,7 @@ func TestARecoveryKeepsWhatAStripesAbsentReplicaLacks(t *testing.T) {
 				continue
 			}
 			t.Run(name+"/"+first, func(t *testing.T) {
-				s := newStripedShard(t, 2)
+				s := newPermittedShard(t, 2)
 				s.settle()
 				s.grant(2, 60, shardapi.OK)
 				s.revoke(2)
@@ -205,7 +205,7 @@ func TestAnExclusionThatTheSurvivorMissedIsWitnessed(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStripedShard(t, 2)
+			s := newFormerShard(t, 2)
 			s.settle()
 			old, st, witness := s.disk(), s.stripes[0], s.stripes[1]
 			st.commit(putCommand("acknowledged", nil, 0))
@@ -222,24 +222,9 @@ func TestAnExclusionThatTheSurvivorMissedIsWitnessed(t *testing.T) {
 	}
 }
 
-func TestAWitnessOwesAnEntryUntilItsLogHasTheExclusion(t *testing.T) {
-	s := newStripedShard(t, 2)
-	s.settle()
-	witness := s.stripes[1]
-	owes := func() bool { return witness.Progress().Witnessed > witness.Progress().Logged && witness.Behind() }
-	s.excludeFirst()
-	s.report(witness)
-	witness.restore(witness.disk())
-	same(t, "owing, once it has heard", owes(), true)
-	s.settle(witness)
-	s.excludeFirst()
-	s.report(witness)
-	same(t, "owing, after another read", owes(), false)
-}
-
 // Gets go on during a recovery, and the ordering group does not yet know which entries have run.
 func TestNoStripeIsExcludedBeforeAllHaveRejoined(t *testing.T) {
-	s := newStripedShard(t, 2)
+	s := newFormerShard(t, 2)
 	s.settle()
 	old, st := s.disk(), s.stripes[0]
 	st.commit(putCommand("acknowledged", nil, 0))

@@ -13,10 +13,7 @@ import (
 // the ordering group itself, the stripes know of later leases and range deletes, so it hears them all before it takes any back.
 
 // hindsight is what a replica of a stripe has seen since it loaded its snapshot.
-type hindsight struct {
-	informed   int64
-	beforeSkip shardapi.Mark
-}
+type hindsight struct{ informed int64 }
 
 // Claim returns the report with which a stripe rejoins. A stripe's log must first have all that it has done, or its replicas would start from different states.
 func (s *Store) Claim() shardapi.Report {
@@ -25,7 +22,7 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete, KeepsLeaseTime: true, KeepsRevisions: true}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, Floors: p.floors, ForgottenDelete: p.ForgottenDelete, KeepsLeaseTime: true, KeepsRevisions: true}
 	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
@@ -83,11 +80,11 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 	var claimants []*ledger
 	var epoch uint64
 	var absences []shardapi.Absence
-	deletes := map[int64]shardapi.Directive{}
+	deletes, known := map[int64]shardapi.Directive{}, slices.Clone(o.floors)
 	for i := range o.ledgers {
 		l := &o.ledgers[i]
 		if l.witnessed = false; l.claimed != nil { // a witness may have lost what it was told
-			absences = append(absences, l.claimed.Claim.Absences...)
+			absences, known = append(absences, l.claimed.Claim.Absences...), append(known, l.claimed.Claim.Floors...)
 			claimants, epoch = append(claimants, l), max(epoch, l.claimed.Epoch)
 			o.revision = max(o.revision, l.claimed.Claim.Revision)
 			for _, d := range l.claimed.Claim.Deletes {
@@ -105,31 +102,49 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 		o.leases.renewAll(now, keepLeaseTime)
 	}
 	o.leases.learn(claimants, dropDeadEnd(claimants), now)
+	var finishes []func()
 	for _, l := range claimants {
-		r := l.claimed
-		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
-		o.reissue(l, &waiting)
-		missed, skips := missedSkip(r, absences)
-		var ruledOut unrun
-		if skips = skips && l.exclusion == (exclusion{}); skips {
-			ruledOut = waiting.cutAfter(missed.after)
-		}
-		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
-			if d := deletes[revision]; revision > known && len(d.Places) == len(o.ledgers) { // only other stripes remember it
-				if d.Through = d.Places[r.Stripe]; l.exclusion == (exclusion{}) {
-					o.order(l, waiting.takeBefore(&d, r))
-				}
-				o.issueAnew(l, d)
-			}
-		}
-		if skips {
-			o.order(l, waiting.take(missed.after))
-			l.skip(ruledOut.take(missed.through))
-		}
+		finishes = append(finishes, o.rejoin(l, deletes, absences, known))
 	}
 	// A watch that is current waits for the next revision. To jump further than the epoch would take a later restore's revisions.
 	o.restartAt(max(o.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
 	o.resetLeasesOf(claimants...)
+	for _, finish := range finishes {
+		finish()
+	}
+}
+
+// rejoin takes one claimant back, with what all groups remember. Once its leases are reset, finish orders the rest of the entries that it held.
+func (o *ordering) rejoin(l *ledger, deletes map[int64]shardapi.Directive, absences []shardapi.Absence, known floors) (finish func()) {
+	r, void := l.claimed, o.belowFloor
+	if l.orphaned || l.behind() || l.strayed() { // what has no revision here may have had one
+		void = func(e shardapi.PermittedEntry) bool { return known.ruledOut(r.Stripe, e) }
+	}
+	reached, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
+	o.reissue(l, &waiting)
+	missed, skips := missedSkip(r, absences)
+	var ruledOut unrun
+	excluded := l.exclusion != (exclusion{})
+	if skips = skips && !excluded; skips {
+		ruledOut = waiting.cutAfter(missed.after)
+	}
+	for _, revision := range slices.Sorted(maps.Keys(deletes)) {
+		if d := deletes[revision]; revision > reached && len(d.Places) == len(o.ledgers) { // only other stripes remember it
+			if d.Through = d.Places[r.Stripe]; !excluded {
+				o.orderUnless(void, l, r, waiting.takeBefore(&d, r))
+			}
+			o.issueAnew(l, d)
+		}
+	}
+	if skips {
+		o.order(l, waiting.take(missed.after))
+		l.skip(ruledOut.take(missed.through))
+	}
+	return func() {
+		if !r.Unpermitted && !excluded {
+			o.orderUnless(void, l, r, waiting.take(r.Held))
+		}
+	}
 }
 
 func (o *ordering) issueAnew(l *ledger, change shardapi.Directive) {
@@ -152,8 +167,8 @@ func (o *ordering) resetLeasesOf(ledgers ...*ledger) {
 func (l *ledger) remembered(wanted func(*shardapi.Directive) bool) (all []shardapi.Directive) {
 	var d shardapi.Directive
 	add := func(next shardapi.Directive) {
-		// The queue does not say where its skips begin, so they too are taken from l.skips. Witnesses are called anew.
-		if d = next; d.Kind != shardapi.SkipEntries && d.Kind != shardapi.Witness && d.Kind != shardapi.BeginEra && wanted(&d) {
+		// The queue does not say where its skips begin, so they too are taken from l.skips.
+		if d = next; d.Kind != shardapi.SkipEntries && !isNotice(d) && wanted(&d) {
 			all = append(all, d)
 		}
 	}
@@ -283,11 +298,11 @@ func (l *ledger) followable(waiting unrun) []shardapi.Directive {
 
 // issueAsBefore issues a followable directive with the revision that it had.
 func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
-	switch d.Kind {
-	case shardapi.Witness, shardapi.BeginEra: // these are issued anew
-	case shardapi.SkipEntries:
+	switch {
+	case isNotice(d):
+	case d.Kind == shardapi.SkipEntries:
 		l.skip(waiting.take(d.Through))
-	case shardapi.RunEntries:
+	case d.Kind == shardapi.RunEntries:
 		l.issue(d)
 		l.ordered = waiting.take(d.Through)
 	default:
@@ -298,7 +313,7 @@ func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order. Those that are not followable get new revisions.
 func (o *ordering) reissue(l *ledger, waiting *unrun) {
 	old, r, shared := *l, l.claimed, l.shared()
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: o.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: o.clock, keepsPast: true, permitted: !r.Unpermitted, exclusion: old.outlasting(), tickets: old.tickets}
 	if l.inherit(&old); l.dated {
 		o.beginEra(l)
 	}

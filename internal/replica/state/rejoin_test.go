@@ -23,7 +23,10 @@ type stripedShard struct {
 
 type loneStripe struct {
 	*shard
-	epoch uint64 // also its term
+	epoch      uint64          // also its term
+	permit     shardapi.Permit // that its writes carry
+	former     bool            // it reports as a build with exclusions did
+	beforeSkip shardapi.Mark   // for such reports
 }
 
 func newStripedShard(t *testing.T, stripes int) *stripedShard {
@@ -41,17 +44,32 @@ func nobodyWaits(uint64) (func(int, shardapi.Reply), func()) { return nil, func(
 
 func (st *loneStripe) commit(commands ...shardapi.Command) {
 	st.Helper()
+	var permit shardapi.Permit
+	if len(commands) > 0 {
+		permit = st.permit
+	}
 	p := st.Progress()
-	if err := st.Hold(p.Held.Index+1, st.epoch+1, p.Wrap(entryOf(0, commands...), st.epoch, len(commands)), nobodyWaits); err != nil {
+	if slices.ContainsFunc(p.unlogged, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries }) {
+		st.beforeSkip = p.Held
+	}
+	if err := st.Hold(p.Held.Index+1, st.epoch+1, p.Wrap(entryOf(0, commands...), st.epoch, len(commands), permit), nobodyWaits); err != nil {
 		st.Fatal(err)
 	}
 }
 
+func (st *loneStripe) report() shardapi.Report {
+	r := st.Progress().Report
+	r.Unpermitted, r.BeforeSkip = st.former, st.beforeSkip
+	return r
+}
+
 func (s *stripedShard) report(st *loneStripe) {
 	s.Helper()
-	reply := s.apply(shardapi.Command{Op: shardapi.OpReport, Body: st.Progress().Append(nil)})[0]
+	reply := s.apply(shardapi.Command{Op: shardapi.OpReport, Body: st.report().Append(nil)})[0]
 	if reply.Code == shardapi.ClaimWanted {
-		reply = s.apply(shardapi.Command{Op: shardapi.OpReport, Body: st.Claim().Append(nil)})[0]
+		claim := st.Claim()
+		claim.Unpermitted = st.former
+		reply = s.apply(shardapi.Command{Op: shardapi.OpReport, Body: claim.Append(nil)})[0]
 	}
 	if d, err := shardapi.ParseDirectives(reply.Body); err == nil {
 		if err := st.Learn(d, nobodyWaits); err != nil {

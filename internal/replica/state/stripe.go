@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,7 +19,8 @@ import (
 
 // stripeEntry is the format of a stripe's entries: this byte, the leader's epoch, the number of
 // clients' commands, the directives that the leader has done and the log may lack, and an ordinary entry.
-const stripeEntry byte = 0x40
+// A permittedEntry has its writes' earliest permit before the directives.
+const stripeEntry, permittedEntry byte = 0x40, 0x41
 
 // A Claim takes a page of range deletes, with a byte before each.
 const claimedDeleteBytes = shardapi.PageBytes * 7 / 8
@@ -51,7 +51,9 @@ func (s *Store) becomeStripe(records stripeRecords) {
 type stripeRecords struct {
 	number       int
 	held, ran    shardapi.Mark
-	waiting      []heldEntry // after ran, through held
+	waiting      []heldEntry               // after ran, through held
+	permitted    []shardapi.PermittedEntry // those of them that have a permit
+	floors       floors
 	done, logged uint64
 	epochBegan   uint64               // done, when the last epoch began
 	unlogged     []shardapi.Directive // after logged, through done
@@ -67,8 +69,8 @@ type stripeRecords struct {
 type backlog struct {
 	WaitingBytes  int64 // of the entries that it holds and has not run
 	unloggedBytes int
-	// Witnessed is the number of the last Witness, if the log may lack that. A linearizable read must wait until it is logged.
-	Witnessed uint64
+	// FloorKept is the number of the last KeepFloor, if the log may lack that. A linearizable read must wait until it is logged.
+	FloorKept uint64
 	// RepeatedDelete is the first revision of the last range delete that it has only as a repeat, or 0. That has no Places for other stripes.
 	RepeatedDelete int64
 }
@@ -116,7 +118,7 @@ func (s *Store) Progress() *Progress {
 
 func (st *stripe) publishProgress() {
 	old := st.progress.Swap(&Progress{
-		Report:      shardapi.Report{Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, BeforeSkip: st.beforeSkip},
+		Report:      shardapi.Report{Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, Entries: st.permitted},
 		AwaitsOrder: st.epoch > 0 && st.done == st.epochBegan,
 		Outdated:    make(chan struct{}), revision: st.revision, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
 	})
@@ -125,11 +127,17 @@ func (st *stripe) publishProgress() {
 	}
 }
 
+// Floor returns the latest that the stripe has heard of.
+func (p *Progress) Floor() shardapi.Permit { return p.floors.latest().Permit }
+
 // Wrap makes a stripe's entry of an ordinary one, which has so many commands of clients.
 // It repeats any stamp in front, so that a build which could not run the entry does not hold it either.
-func (p *Progress) Wrap(entry []byte, epoch uint64, slots int) []byte {
+func (p *Progress) Wrap(entry []byte, epoch uint64, slots int, permit shardapi.Permit) []byte {
 	b := append(make([]byte, 0, len(entry)+128), stripeEntry)
-	b = codec.AppendInt(codec.AppendUint(b, epoch), int64(slots))
+	if b = codec.AppendInt(codec.AppendUint(b, epoch), int64(slots)); !permit.IsZero() {
+		b[0] = permittedEntry
+		b = permit.Append(b)
+	}
 	b = append(shardapi.AppendDirectives(b, p.unlogged), entry...)
 	if n, _, _ := version.CutStamp(entry); n != 0 {
 		return n.Stamp(b)
@@ -145,6 +153,10 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	}
 	st, r := s.stripe, codec.NewReader(entry)
 	format, epoch, slots := r.Byte(), r.Uint(), r.Int()
+	var permit shardapi.Permit
+	if format == permittedEntry {
+		format, permit = stripeEntry, shardapi.ReadPermit(&r)
+	}
 	directives, ok := shardapi.ReadDirectives(&r)
 	if st == nil || format != stripeEntry || slots < 0 || !ok {
 		return fmt.Errorf("%w: not an entry of this stripe", ErrCorrupt)
@@ -161,16 +173,16 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 		if last > st.done {
 			return fmt.Errorf("%w: directive %d cannot follow %d", ErrCorrupt, last, st.done)
 		}
-		if slices.ContainsFunc(st.unlogged[:last-st.logged], func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries }) {
-			st.beforeSkip = st.held
-		}
 		st.unloggedBytes -= sizeOfDirectives(st.unlogged[:last-st.logged]...)
 		st.unlogged, st.logged = st.unlogged[last-st.logged:], last
 	}
 	if epoch > s.epoch && st.held != st.ran {
 		st.epochs = append(st.epochs, shardapi.EpochEnd{Epoch: s.epoch, Last: st.held})
 	}
-	st.held = shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}
+	before := st.held
+	if st.held = (shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}); !permit.IsZero() {
+		st.permitted = append(st.permitted, shardapi.PermittedEntry{Before: before, At: st.held, Permit: permit})
+	}
 	st.keep(heldEntry{st.held, r.Rest()})
 	if epoch > s.epoch {
 		st.epochBegan = st.done
@@ -187,7 +199,7 @@ func (st *stripe) keep(e heldEntry) {
 // wantsEntry is Behind for a stripe. An entry does no chores until it runs, so one that waits is enough.
 // The ordering group keeps every directive until an entry has brought it into the log.
 func (p *Progress) wantsEntry(chores bool) bool {
-	return len(p.waiting) == 0 && (chores || p.Witnessed > p.Logged || p.unloggedBytes >= shardapi.PageBytes/4)
+	return len(p.waiting) == 0 && (chores || p.FloorKept > p.Logged || p.unloggedBytes >= shardapi.PageBytes/4)
 }
 
 // HoldOrdered takes entries from the replica's log before Raft says that they are committed, if a directive proves that.
@@ -265,6 +277,9 @@ func (st *stripe) obey(d *shardapi.Directive, answerer Answerer) error {
 	case d.Kind == shardapi.Witness:
 		st.witness(d)
 		return nil
+	case d.Kind == shardapi.KeepFloor:
+		st.floors, st.FloorKept = st.floors.with(*d.Floor), d.Number
+		return nil
 	case d.Kind == shardapi.BeginEra:
 		st.enterEra(*d.Era)
 		return nil
@@ -322,6 +337,9 @@ func (st *stripe) takeHeld(d *shardapi.Directive, use func(heldEntry) error) err
 		}
 		st.waiting, st.ran = st.waiting[1:], next.mark
 		st.WaitingBytes -= int64(len(next.entry))
+	}
+	for len(st.permitted) > 0 && st.permitted[0].At.Index <= st.ran.Index {
+		st.permitted = st.permitted[1:]
 	}
 	for len(st.epochs) > 0 && st.epochs[0].Last.Index <= st.ran.Index {
 		st.epochs = st.epochs[1:]

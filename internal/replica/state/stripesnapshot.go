@@ -33,20 +33,24 @@ const (
 	datedLeaseRecord // in place of a leaseRecord; since format 4
 	lineageRecord    // of the stripe; since format 4
 	eraRecord        // of the last ledger; since format 4
+	permitRecord     // of the stripe; since format 5
+	floorRecord      // of the stripe, or else of the ordering group; likewise
+	toldFloorRecord  // of the last ledger; likewise
 )
 
 func isStripingRecord(kind byte) bool {
-	return stripeRecord <= kind && kind <= eraRecord && kind != datedLeaseRecord
+	return stripeRecord <= kind && kind <= toldFloorRecord && kind != datedLeaseRecord
 }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
 	stripe  *stripeRecords
 	ledgers []ledger
+	floors  floors
 }
 
 func (s *Store) copyStriping() striping {
-	p := striping{ledgers: cloneLedgers(s.ordering.ledgers)}
+	p := striping{ledgers: cloneLedgers(s.ordering.ledgers), floors: s.ordering.floors}
 	if s.stripe != nil {
 		p.stripe = new(s.stripe.stripeRecords)
 	}
@@ -59,6 +63,14 @@ func (p striping) write(out *blockWriter) {
 	}
 	for i := range p.ledgers {
 		p.ledgers[i].write(out)
+	}
+	p.floors.write(out)
+}
+
+func (fs floors) write(out *blockWriter) {
+	for _, f := range fs {
+		out.record(floorRecord)
+		out.block = f.Append(out.block)
 	}
 }
 
@@ -76,6 +88,11 @@ func (st *stripeRecords) write(out *blockWriter) {
 		out.record(heldEntryRecord)
 		out.block = codec.AppendBytes(e.mark.Append(out.block), e.entry)
 	}
+	for _, e := range st.permitted {
+		out.record(permitRecord)
+		out.block = e.Append(out.block)
+	}
+	st.floors.write(out)
 	writeDirectives(out, st.unlogged)
 	if len(st.deletes) > 0 {
 		out.record(deletesRecord)
@@ -110,6 +127,10 @@ func (l *ledger) write(out *blockWriter) {
 	}
 	if l.exclusion != (exclusion{}) || l.asked != 0 {
 		out.record(exclusionRecord, etcdwire.Flag(l.excluded), etcdwire.Flag(l.relied), int64(l.returnedAt), int64(l.ending), l.asked, l.answered)
+	}
+	if l.permitted || l.floor.number != 0 {
+		out.record(toldFloorRecord, etcdwire.Flag(l.permitted), int64(l.floor.number))
+		out.block = l.floor.permit.Append(out.block)
 	}
 	if l.witnessed {
 		out.record(witnessedRecord)
@@ -147,6 +168,12 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		d, ok := shardapi.ReadDirective(r)
 		st.unlogged = append(st.unlogged, d)
 		return ok
+	case kind == permitRecord && st != nil:
+		st.permitted = append(st.permitted, shardapi.ReadPermittedEntry(r))
+	case kind == floorRecord && st != nil:
+		st.floors = append(st.floors, shardapi.ReadFloor(r))
+	case kind == floorRecord && s.ordering.ledgers != nil:
+		s.ordering.floors = append(s.ordering.floors, shardapi.ReadFloor(r))
 	case kind == deletesRecord && st != nil:
 		return st.deletes.read(r)
 	case kind == forgottenRecord && st != nil:
@@ -185,6 +212,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 	case exclusionRecord:
 		l.exclusion = exclusion{excluded: r.Int() != 0, relied: r.Int() != 0, returnedAt: time.Duration(r.Int()), ending: r.Uint()}
 		l.tickets = tickets{asked: r.Int(), answered: r.Int()}
+	case toldFloorRecord:
+		l.permitted, l.floor = r.Int() != 0, toldFloor{number: r.Uint(), permit: shardapi.ReadPermit(r)}
 	case witnessedRecord:
 		l.witnessed = true
 	case datedRecord:
@@ -223,8 +252,8 @@ func (s *Store) finishStriping() bool {
 	st.unloggedBytes = sizeOfDirectives(st.unlogged...)
 	st.deletes.each(math.MaxUint64, st.noteDelete)
 	for _, d := range st.unlogged {
-		if d.Kind == shardapi.Witness {
-			st.Witnessed = d.Number
+		if d.Kind == shardapi.KeepFloor {
+			st.FloorKept = d.Number
 		}
 	}
 	s.stripe.publishProgress()

@@ -25,7 +25,7 @@ func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply 
 		return shardapi.Reply{Code: shardapi.NoLeader}
 	}
 	if q.Op == shardapi.OpFrontier {
-		return shardapi.Reply{Body: shardapi.Frontier{Revision: historyEnds, Last: []int64{historyEnds, historyEnds - 1}}.Append(nil)}
+		return shardapi.Reply{Body: shardapi.Frontier{Revision: historyEnds, Last: []int64{historyEnds, historyEnds - 1}, Terms: []uint64{1, 1}}.Append(nil)}
 	}
 	request, _ := shardapi.ParseChangesRequest(q.Body)
 	changes := shardapi.Changes{Through: request.From - 1}

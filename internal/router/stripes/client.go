@@ -8,6 +8,7 @@ package stripes
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -42,21 +44,23 @@ type Shard interface {
 	Close()
 }
 
-// Connect returns a client of a shard. It calls connect for each of the shard's Raft groups.
-func Connect(shard *topology.Shard, connect func(group *topology.Shard) *shardclient.Client) Shard {
-	if len(shard.Stripes) == 0 {
-		return connect(shard)
+// Connect returns a client of the shard in o. It calls connect for each of the shard's Raft groups, with that group's options.
+func Connect(o shardclient.Options, connect func(shardclient.Options) *shardclient.Client) Shard {
+	if len(o.Shard.Stripes) == 0 {
+		return connect(o)
 	}
+	o.Docket = session.NewDocket(time.Now)
+	order := connect(o)
 	var stripes []Shard
-	for _, stripe := range shard.Stripes {
-		stripes = append(stripes, connect(stripe))
+	for _, o.Shard = range o.Shard.Stripes {
+		stripes = append(stripes, connect(o))
 	}
-	return New(connect(shard), stripes)
+	return New(order, stripes)
 }
 
 // ForCommand is Connect for an operator's command, which has no log.
 func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) Shard {
-	return Connect(shard, func(group *topology.Shard) *shardclient.Client { return shardclient.ForCommand(cluster, group, store) })
+	return Connect(shardclient.Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler)}, shardclient.New)
 }
 
 // A Client talks to the groups of one striped shard. It is safe for concurrent use.
@@ -72,15 +76,17 @@ type Client struct {
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
+	settler            *rounds.Asker[settlement]
 }
 
 // New returns a Client, which takes over the clients of the groups.
 func New(order Shard, stripes []Shard) *Client {
-	c := &Client{order: order, stripes: stripes}
+	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement]()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
+	c.running.Go(func() { c.settler.RunPaced(c.ctx, settleEvery, mostSettling, c.askToSettle) })
 	return c
 }
 
@@ -132,25 +138,25 @@ func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 
 var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
-// stripeOf returns the one stripe that has all the keys of a request, or why there is none.
-func (c *Client) stripeOf(op shardapi.Op, body []byte) (Shard, shardapi.Code) {
+// stripeOf returns the number of the one stripe that has all the keys of a request, or why there is none.
+func (c *Client) stripeOf(op shardapi.Op, body []byte) (int, shardapi.Code) {
 	request := parsers.Get().(*etcdwire.Request)
 	defer parsers.Put(request)
 	if request.Parse(op, body) != nil {
-		return nil, shardapi.Malformed
+		return 0, shardapi.Malformed
 	}
 	number := 0
 	for i, span := range request.Spans() {
 		own := topology.StripeOf(span.Key, len(c.stripes))
 		if len(span.End) > 0 && !isOneKey(span.Key, span.End) || i > 0 && own != number {
-			return nil, shardapi.AcrossStripes
+			return 0, shardapi.AcrossStripes
 		}
 		number = own
 	}
 	if c.order.View().LeaderlessFor > maxOutage && !request.Serializable() {
-		return nil, shardapi.NoLeader
+		return 0, shardapi.NoLeader
 	}
-	return c.stripes[number], shardapi.OK
+	return number, shardapi.OK
 }
 
 func isOneKey(start, end []byte) bool {
@@ -164,8 +170,8 @@ func (c *Client) Submit(w *session.Write) {
 		return
 	}
 	switch stripe, code := c.stripeOf(w.Op, w.Body); {
-	case stripe != nil:
-		stripe.Submit(w)
+	case code == shardapi.OK:
+		c.stripes[stripe].Submit(w)
 	case code == shardapi.AcrossStripes && w.Op == shardapi.OpDeleteRange:
 		c.deleteAcross(w)
 	default:
@@ -249,17 +255,6 @@ func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, numbe
 
 func (c *Client) readAll(ctx context.Context, q shardclient.Read) (replies []shardapi.Reply, outcome shardapi.Reply) {
 	return c.askAll(ctx, func(ctx context.Context, number int) shardapi.Reply { return c.stripes[number].Read(ctx, q) })
-}
-
-// present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
-func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
-	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
-		for _, reply := range replies {
-			outcome.Revision = min(outcome.Revision, reply.Revision)
-		}
-	}
-	return outcome
 }
 
 var malformed = shardapi.Reply{Code: shardapi.Malformed}

@@ -20,8 +20,8 @@ type leasingGroup struct {
 }
 
 func (g *leasingGroup) Read(_ context.Context, q shardclient.Read) shardapi.Reply {
-	if q.Op == shardapi.OpRevision {
-		return shardapi.Reply{Revision: 1}
+	if q.Op == shardapi.OpRevision || q.Op == shardapi.OpFrontier {
+		return shardapi.Reply{Revision: 1, Body: shardapi.Frontier{Revision: 1, Last: []int64{1, 1}, Terms: []uint64{0, 0}}.Append(nil)}
 	}
 	body := etcdwire.AppendInt(nil, 3, g.ttls[0])
 	if g.ttls[0] != -1 && g.key != "" {

@@ -41,7 +41,7 @@ func (c *client) restart() {
 	if c.router != nil {
 		c.router.stopped = true
 	}
-	c.router, c.calls = startRouter(c.world), 0
+	c.router, c.calls = startRouter(c.world, nil), 0
 }
 
 func (c *client) work() {
@@ -70,9 +70,7 @@ func (c *client) read(key string) {
 	body, err := proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte(key)})
 	must(err)
 	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginRead(key)}
-	for _, m := range c.machines {
-		c.send(m, r)
-	}
+	c.askAll(r)
 	c.readVouched(r)
 }
 
@@ -105,8 +103,10 @@ func (c *client) readVouched(r request) {
 	}
 }
 
-func (c *client) send(to *machine, r request) {
-	c.network.send(clientSide, to.id, func() { to.receive(func(p *process) { p.serve(r) }) })
+func (w *world) askAll(r request) {
+	for _, m := range w.machines {
+		w.network.send(clientSide, m.id, func() { m.receive(func(p *process) { p.serve(r) }) })
+	}
 }
 
 // putAndGiveUp cancels a put while it may be anywhere on its way, and reads its key at once.

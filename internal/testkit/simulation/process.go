@@ -46,7 +46,12 @@ type applyJob struct {
 func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
-	m.process = p
+	if m.process = p; m.shard != nil && m.world == m.shard.order {
+		p.proposer.Order(proposer.Ordering{
+			State:  func() (uint64, int64) { return p.store.Stats().Epoch, p.store.Stats().Revision },
+			TickIn: func(wait time.Duration) { p.later(wait, func() {}) },
+		})
+	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },

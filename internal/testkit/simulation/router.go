@@ -21,6 +21,7 @@ const (
 type router struct {
 	*world
 	writer      *session.Writer
+	docket      *session.Docket // nil unless the shard is striped
 	line        *line
 	connections []*connection // by machine; nil while there is none
 	epoch       uint64        // the newest that it has heard of
@@ -43,13 +44,17 @@ type connection struct {
 	beaconAt time.Duration
 }
 
-func startRouter(w *world) *router {
-	r := &router{world: w, connections: make([]*connection, len(w.machines))}
+func startRouter(w *world, docket *session.Docket) *router {
+	r := &router{world: w, docket: docket, connections: make([]*connection, len(w.machines))}
 	r.line = &line{router: r, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
-	r.writer = session.NewWriter(session.Options{NewID: w.rand.Uint64, Heard: func(line presence.Line, open bool) {
-		r.writer.Heard(line, open, r.now)
-		r.finish()
-	}}, w.now)
+	r.writer = session.NewWriter(session.Options{
+		NewID: w.rand.Uint64, ToStripe: w.shard != nil && w != w.shard.order, Docket: docket,
+		Heard: func(line presence.Line, open bool) {
+			r.writer.Heard(line, open, r.now)
+			r.finish()
+		},
+		Permitted: func() {}, // the next tick is soon enough
+	}, w.now)
 	r.tick()
 	return r
 }
@@ -104,6 +109,8 @@ func (r *router) hear(c *connection, frames []frame) {
 			r.writer.Granted(c.up, parsed(shardapi.ParseGrant(f.payload)))
 		case shardapi.FrameRecall:
 			r.writer.Recalled(c.up, parsed(shardapi.ParseStamp(f.payload)), r.now)
+		case shardapi.FramePermit:
+			r.docket.Permitted(c.up, parsed(shardapi.ParsePermit(f.payload)))
 		case shardapi.FrameWriteAnswer:
 			answer := parsed(shardapi.ParseWriteAnswer(f.payload))
 			if answer.Reply.Code == shardapi.NoSession {
@@ -125,7 +132,7 @@ func (r *router) follow() {
 	var leader session.Leader
 	for _, c := range r.connections {
 		if c != nil && c.beacon.Serving && c.beacon.History == r.epoch && c.beacon.Term > leader.Term && r.now-c.heardAt <= silentAfter {
-			leader = session.Leader{Conn: c.up, Term: c.beacon.Term, Clock: &c.clock}
+			leader = session.Leader{Conn: c.up, Term: c.beacon.Term, Clock: &c.clock, Stalled: r.shard != nil && r.shard.cutOff == r.world && r.now > r.shard.stalledAt}
 		}
 	}
 	r.writer.Follow(leader, r.now, leaderGrace)
@@ -142,7 +149,7 @@ func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done
 		r.finish()
 	})
 	return func() bool {
-		if c.returned || r.stopped || !r.network.tied {
+		if c.returned || r.stopped || !r.line.network.tied {
 			return false
 		}
 		r.line.send(func() { c.canceled = true })

@@ -5,7 +5,7 @@
 # Usage: internal/testkit/simulation/sabotage.sh [SEEDS]   (the most to try for each)
 set -eu
 cd "$(dirname "$0")/../../.."
-seeds=${1:-20000}
+seeds=${1:-20000} test=Seeds
 . scripts/sabotage-common.sh
 
 # without WHAT FILE SUBSTITUTION...
@@ -13,7 +13,7 @@ without() {
 	remove "$@"
 	[ -z "$fit" ] || return 0
 	go test -vet=off -overlay "$overlay" -c -o "$scratch/simulation" ./internal/testkit/simulation
-	"$scratch/simulation" -test.run Seeds -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
+	"$scratch/simulation" -test.run "$test" -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
 	judge "$1" 'seed [0-9]* at '
 }
 
@@ -42,4 +42,14 @@ without "the stalled leader's handover" internal/replica/consensus/node.go 's/n\
 without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confirmed == r\.seal {/if confirmed.Keepers != 0 {/'
 without "the lease clock's restart" internal/replica/consensus/clock.go 's/ShardClock{stamp, now, stamp}/ShardClock{stamp, c.at, stamp}/'
 without "the wait before a lean snapshot is kept" internal/replica/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
+
+test=Striped
+without "the skipping of entries below the floor" internal/replica/state/floor.go 's/return e\.Permit\.VoidAt(o\.floors.*/return false/'
+without "the floor above a silent router's permits" internal/replica/proposer/permits.go 's/k\.void = max(k\.void, r\.holding\.given)//'
+without "the floor above abandoned permits" internal/wire/session/openwrites.go 's/ws\.abandoned = a\.permit//'
+without "a new ordering leader's floor" internal/replica/proposer/permits.go 's/p\.raiseFloor(p\.recalls\.issue(now), now)/p.permits.void = -1/'
+without "a read's wait for the holders of permits" internal/replica/proposer/permits.go 's/case h\.released > read\.after:/case true:/'
+without "a router's account of canceled writes" internal/wire/session/openwrites.go 's/heard && !e\.caller\.Canceled()/heard/'
+without "the stripes' memory of floors" internal/replica/state/rejoin.go 's/ Floors: p\.floors,//'
+without "the wait until a stripe has logged the floor" internal/replica/state/order.go 's/floorLogged := .*/floorLogged := true/'
 exit $missed

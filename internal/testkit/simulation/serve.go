@@ -44,7 +44,6 @@ type server struct {
 	routers    []*connection
 	announced  shardapi.Beacon
 	unanswered map[uint64]*proposer.Batch // held by a stripe, by index
-	settled    shardapi.Report            // has what a stripe has settled and answered, for its next reports
 	uptime     time.Duration              // less the time now. Unlike readClock, this clock never jumps
 	planned    bool                       // a proposal is under way
 	waking     bool                       // a step is planned for when the next one will be due
@@ -88,6 +87,10 @@ func (p *process) takeWrites(c *connection) {
 		if f.kind == shardapi.FrameHold {
 			pass()
 			p.proposer.Held(p.node, &c.Router, parsed(shardapi.ParseHold(f.payload)), p.monotonic())
+			continue
+		}
+		if f.kind == shardapi.FrameRelease {
+			p.proposer.Released(p.node, &c.Router, parsed(shardapi.ParseRelease(f.payload)), p.monotonic())
 			continue
 		}
 		if f.kind == shardapi.FrameDemand {
@@ -147,7 +150,7 @@ func (p *process) planProposal() {
 		entry = clusterversion.Newest.Stamp(entry)
 	}
 	if progress := p.store.Progress(); progress != nil {
-		entry = progress.Wrap(entry, p.node.Status().Epoch, b.Slots())
+		entry = progress.Wrap(entry, p.node.Status().Epoch, b.Slots(), b.Permit())
 	}
 	p.planned = true
 	p.later(p.upTo(2*time.Millisecond), func() {

@@ -213,16 +213,12 @@ func (w *world) forceRecovery() bool {
 	w.require(recoveryLimit, "a replica does not start", func() bool {
 		return !slices.ContainsFunc(w.inUse(), func(m *machine) bool { return m.process == nil })
 	})
-	byLog := slices.SortedStableFunc(slices.Values(w.inUse()), func(a, b *machine) int {
-		x, y := a.process.node.Status().Last, b.process.node.Status().Last
-		return cmp.Or(cmp.Compare(y.Term, x.Term), cmp.Compare(y.Index, x.Index))
-	})
-	for _, m := range byLog {
+	for _, m := range w.byLog() {
 		if m.process.node.Force(w.history.epoch+1) == nil {
 			w.note("forced recovery", "replica", m.id)
 			w.history.beginEpoch()
 			for i, other := range w.inUse() {
-				if other != m && (w.chance(0.8) || i <= len(byLog)/2) {
+				if other != m && (w.chance(0.8) || i <= len(w.inUse())/2) {
 					_ = other.process.node.Yield(w.history.epoch) // one that refuses gives way to the majority
 				}
 			}
@@ -234,6 +230,14 @@ func (w *world) forceRecovery() bool {
 		}
 	}
 	return false
+}
+
+// byLog returns the machines in use, which must be running, with the most current log first.
+func (w *world) byLog() []*machine {
+	return slices.SortedStableFunc(slices.Values(w.inUse()), func(a, b *machine) int {
+		x, y := a.process.node.Status().Last, b.process.node.Status().Last
+		return cmp.Or(cmp.Compare(y.Term, x.Term), cmp.Compare(y.Index, x.Index))
+	})
 }
 
 // awaitFailover is the third act.

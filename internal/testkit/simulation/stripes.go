@@ -15,17 +15,18 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/wire/codec"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A stripedShard is a world for each stripe and one for their ordering group, on one clock. Each has
-// faults of its own, short of a disaster. The ordering group's history is that of the whole shard.
+// faults of its own, and a catastrophe may come last (rejoin.go). The ordering group's history is that of the whole shard.
 type stripedShard struct {
-	order   *world
-	stripes []*world
-	clients map[*world]*client
+	order     *world
+	stripes   []*world
+	routers   []*stripedRouter
+	serial    int64         // of the last value or lease
+	cutOff    *world        // a stripe that does not reach the ordering group, or nil
+	stalledAt time.Duration // when it begins to say so
 
 	through   []int64          // for each stripe, the revision through which the history has its changes
 	putAt     map[int64]string // the key that was put at each revision
@@ -34,25 +35,30 @@ type stripedShard struct {
 	frontiers []shardapi.Frontier
 	deletes   []int64 // the revisions of acknowledged range deletes
 	leasing   bool
+
+	doubted      []string         // the values whose puts were given up
+	settledAt    map[string]int64 // by such a value, the lowest revision of a read that began afterwards
+	historyEnded bool
 }
 
 // RunStriped is Run for a striped shard.
 func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 	order := newWorld(seed, trace)
-	s := &stripedShard{order: order, clients: map[*world]*client{}, putAt: map[int64]string{}, unchecked: map[int][]func(){}, leasing: true}
+	s := &stripedShard{order: order, settledAt: map[string]int64{}, putAt: map[int64]string{}, unchecked: map[int][]func(){}, leasing: true}
 	for i := range pick(order, 2, 3) {
 		s.stripes, s.through = append(s.stripes, order.newGroup(fmt.Sprint("stripe ", i))), append(s.through, 1)
 	}
-	groups := append(slices.Clip(s.stripes), order)
+	groups := s.groups()
 	return play(seed, groups, func() {
 		for _, w := range groups {
 			w.shard = s
 			w.startMachines(3, 3)
-			s.clients[w] = newClient(w, 0)
 			if w.chance(0.7) {
 				w.planFaults()
 			}
 		}
+		order.network.tied = order.chance(0.8)
+		s.routers = []*stripedRouter{s.startRouter(), s.startRouter()}
 		s.work()
 		order.runFor(order.between(2*time.Second, 6*time.Second))
 		if order.chance(0.5) {
@@ -65,7 +71,11 @@ func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 		for _, w := range groups {
 			w.awaitRecovery()
 		}
-		s.awaitQuiet()
+		if s.awaitQuiet(); order.chance(0.4) {
+			s.playCatastrophe()
+		} else if order.chance(0.4) {
+			s.playSuccession()
+		}
 	})
 }
 
@@ -79,72 +89,30 @@ func (s *stripedShard) emptyState(w *world) *state.Store {
 	return state.NewStripe(s.number(w))
 }
 
-func (s *stripedShard) clientFor(key string) *client {
-	return s.clients[s.stripes[topology.StripeOf([]byte(key), len(s.stripes))]]
+func (s *stripedShard) groups() []*world { return append(slices.Clip(s.stripes), s.order) }
+
+func (s *stripedShard) stripeOf(key string) *world {
+	return s.stripes[topology.StripeOf([]byte(key), len(s.stripes))]
 }
 
 func (s *stripedShard) work() {
-	w, h := s.order, &s.order.history
+	w, i := s.order, s.order.rand.IntN(len(s.routers))
 	w.after(w.between(0, 60*time.Millisecond), s.work)
-	key := fmt.Sprint("key-", w.rand.IntN(2*sharedKeys))
-	switch n, c := w.rand.IntN(40), s.clients[w]; {
-	case n < 19:
-		s.put(key, 0)
-	case n < 35:
-		stripe := s.clientFor(key)
-		r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key)})}, reply: h.beginRead(key)}
-		for _, m := range stripe.machines {
-			stripe.send(m, r)
-		}
-	case !c.open || c.calls >= mostCalls:
-	case n == 35:
-		for number := range s.stripes {
-			s.exclude(shardapi.Exclusion{Stripe: number})
-		}
-		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(s.through)}, func(shardapi.Reply) {})
-	case n == 36:
-		c.call(shardapi.OpDeleteAcross, &etcdserverpb.DeleteRangeRequest{Key: []byte("key-"), RangeEnd: []byte("key.")}, func(r shardapi.Reply) {
-			if r.Code == shardapi.OK {
-				s.deletes = append(s.deletes, r.Revision)
-				w.note("range deleted", "revision", r.Revision)
-			}
-		})
-	case s.leasing:
-		id := int64(c.lastSeq + 1)
-		key := fmt.Sprint(leasedPrefix, id)
-		granted := h.beginRenewal(key)
-		c.call(shardapi.OpLeaseGrant, &etcdserverpb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL / time.Second)}, func(r shardapi.Reply) {
-			if granted(r) {
-				s.put(key, id)
-			}
-		})
+	if !w.calm && w.chance(0.01) {
+		s.routers[i].freeze()
+		s.routers[i] = s.startRouter()
+	}
+	s.routers[i].work()
+}
+
+// settle notes that some puts must not have a revision after a read's.
+func (s *stripedShard) settle(values []string, revision int64) {
+	for _, value := range values {
+		s.settledAt[value] = min(cmp.Or(s.settledAt[value], revision), revision)
 	}
 }
 
-// exclude does what a router does for a read while it cannot reach a stripe.
-func (s *stripedShard) exclude(e shardapi.Exclusion) {
-	c := s.clients[s.order]
-	if !c.open {
-		return
-	}
-	c.router.submit(shardapi.OpExclude, e.Append(nil), time.Second, func(r shardapi.Reply) {
-		switch body := codec.NewReader(r.Body); {
-		case r.Code == shardapi.OK && e.Ticket != 0:
-			c.note("stripe settled when asked", "stripe", e.Stripe)
-			return
-		case r.Code == shardapi.StripeAway && !e.Begun:
-			c.note("stripe excluded", "stripe", e.Stripe)
-			e.Begun = true
-		case r.Code == shardapi.StripeReports && e.Ticket == 0:
-			e.Ticket = body.Int()
-		default:
-			return
-		}
-		c.after(c.upTo(time.Second), func() { s.exclude(e) })
-	})
-}
-
-// cutPowerToAStripe keeps one away for long enough to be excluded. Its replicas then start from their snapshots.
+// cutPowerToAStripe keeps one away for long enough to be owed what it misses. Its replicas then start from their snapshots.
 func (s *stripedShard) cutPowerToAStripe() {
 	const outage = 2 * time.Second
 	w := pick(s.order, s.stripes...)
@@ -152,26 +120,7 @@ func (s *stripedShard) cutPowerToAStripe() {
 		m.cutPower()
 		m.startAfter(outage + w.upTo(time.Second))
 	}
-	w.runFor(outage - outage/8)
-	s.exclude(shardapi.Exclusion{Stripe: s.number(w)})
-	w.runFor(outage / 8)
-}
-
-func (s *stripedShard) put(key string, lease int64) {
-	c := s.clientFor(key)
-	if !c.open || c.calls >= mostCalls {
-		return
-	}
-	value, began := fmt.Sprint(s.number(c.world), "-", c.lastSeq+1), c.now
-	check := s.order.history.beginPut(key, value)
-	c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
-		if r.Code != shardapi.OK {
-			check(r)
-			return
-		}
-		c.history.newestAckedBegan = max(c.history.newestAckedBegan, began)
-		s.onceRecorded(c.world, r.Revision, func() { check(r) })
-	})
+	w.runFor(outage)
 }
 
 // onceRecorded waits for the history to have a stripe's revision. An incomplete leader acknowledges writes that cannot be read from it yet.
@@ -185,10 +134,15 @@ func (s *stripedShard) onceRecorded(stripe *world, revision int64, check func())
 }
 
 // askOrder puts a stripe's report or question to every replica of the ordering group, and learns from each answer.
-func (p *process) askOrder(op shardapi.Op, then func(shardapi.Directives)) {
-	order, report := p.shard.order, p.store.Progress().Report
-	report.Settled, report.Answered = p.settled.Settled, p.settled.Answered
-	r := request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
+func (p *process) askOrder(op shardapi.Op, report shardapi.Report, then func(shardapi.Directives)) {
+	order := p.shard.order
+	if p.shard.cutOff == p.world {
+		return
+	}
+	order.askAll(request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
+		if reply.Code == shardapi.ClaimWanted && report.Claim == nil {
+			p.later(0, p.claim)
+		}
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK {
 			return
@@ -202,14 +156,23 @@ func (p *process) askOrder(op shardapi.Op, then func(shardapi.Directives)) {
 				if !p.node.Serving() {
 					must(p.store.HoldOrdered(d, p.log.Entries, p.answerHeld))
 				}
+				if slices.ContainsFunc(d.List, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries }) {
+					p.note("entries skipped")
+				}
+				if p.store.Stats().Incomplete && p.node.Serving() {
+					p.note("incomplete stripe ordered")
+				}
 				must(p.store.Learn(d, p.answerHeld))
 				p.shard.checkApplied(p)
 				then(d)
 			})
 		})
-	}}
-	for _, m := range order.machines {
-		order.network.send(clientSide, m.id, func() { m.receive(func(p *process) { p.serve(r) }) })
+	}})
+}
+
+func (p *process) claim() {
+	if report := p.store.Claim(); report.Claim != nil {
+		p.askOrder(shardapi.OpReport, report, func(shardapi.Directives) {})
 	}
 }
 
@@ -220,30 +183,10 @@ func (p *process) hold(data []byte, b *proposer.Batch) {
 	}
 	must(p.store.Hold(p.applied.Index, p.applied.Term, data, p.answerHeld))
 	if p.node.Serving() {
-		p.report()
+		p.askOrder(shardapi.OpReport, p.store.Progress().Report, func(shardapi.Directives) {})
 	} else if p.chance(0.2) {
-		p.askOrder(shardapi.OpDirectives, func(shardapi.Directives) {})
+		p.askOrder(shardapi.OpDirectives, p.store.Progress().Report, func(shardapi.Directives) {})
 	}
-}
-
-// report also settles, if the ordering group's answer asks for that.
-func (p *process) report() {
-	p.askOrder(shardapi.OpReport, func(d shardapi.Directives) {
-		had := p.settled
-		if cmp.Or(d.Settle, had.Settled) == had.Settled && cmp.Or(d.Asked, had.Answered) == had.Answered {
-			return
-		}
-		p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), func(ok bool) {
-			if !ok {
-				return
-			}
-			if d.Settle != 0 && p.store.Stats().Incomplete {
-				p.note("incomplete stripe ended its exclusion")
-			}
-			p.settled.Settled, p.settled.Answered = max(p.settled.Settled, d.Settle), max(p.settled.Answered, d.Asked)
-			p.later(0, p.report)
-		})
-	})
 }
 
 func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
@@ -254,9 +197,18 @@ func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 // readStripe answers a linearizable read that has waited for the stripe's own log.
 func (p *process) readStripe(r request) {
 	held := p.store.Progress().Held.Slots
-	p.askOrder(shardapi.OpDirectives, func(d shardapi.Directives) {
-		if now := p.store.Progress(); now.Knows(d) && now.Ran.Slots >= held {
-			r.answer(p.store.Read(r.Op, r.Body, nil))
+	p.askOrder(shardapi.OpDirectives, p.store.Progress().Report, func(d shardapi.Directives) {
+		learned, deadline := p.store.Progress(), p.now+time.Second
+		var answer func()
+		answer = func() {
+			if now := p.store.Progress(); now.Ran.Slots >= held && now.Logged >= learned.FloorKept {
+				r.answer(p.store.Read(r.Op, r.Body, nil))
+			} else if p.now < deadline {
+				p.later(10*time.Millisecond, answer)
+			}
+		}
+		if learned.Knows(d) {
+			answer()
 		}
 	})
 }
@@ -265,7 +217,7 @@ func (p *process) readStripe(r request) {
 func (s *stripedShard) checkApplied(p *process) {
 	h, stats, number := &s.order.history, p.store.Stats(), s.number(p.world)
 	p.history.lastIndex, h.revision = max(p.history.lastIndex, p.applied.Index), max(h.revision, stats.Revision)
-	if stats.Incomplete {
+	if stats.Incomplete || s.historyEnded {
 		return
 	}
 	if number < 0 {
@@ -282,7 +234,7 @@ func (s *stripedShard) checkApplied(p *process) {
 		got[string(kv.Key)] = version{kv.ModRevision, string(kv.Value)}
 	}
 	for key := range h.versions {
-		if want := h.valueAt(key, stats.Revision); s.clientFor(key).world == p.world && got[key] != want {
+		if want := h.valueAt(key, stats.Revision); s.stripeOf(key) == p.world && got[key] != want {
 			violated("replicas of stripe %d disagree: at revision %d, %s was %+v, and is %+v on replica %d", number, stats.Revision, key, want, got[key], p.id)
 		}
 	}
@@ -320,8 +272,13 @@ func (s *stripedShard) awaitQuiet() {
 	h := &s.order.history
 	frontiers, deletes, revision := s.frontiers, s.deletes, max(h.revision, s.acked)
 	s.order.require(recoveryLimit, "a stripe does not reach the shard's revision", func() bool { return slices.Min(s.through) >= revision })
+	for _, value := range s.doubted {
+		if at, read := h.revisionOf[value], s.settledAt[value]; read != 0 && at > read {
+			violated("a read at revision %d did not settle %q, which is at revision %d", read, value, at)
+		}
+	}
 	for key, versions := range h.versions {
-		number := s.number(s.clientFor(key).world)
+		number := s.number(s.stripeOf(key))
 		for _, f := range frontiers {
 			if slices.ContainsFunc(versions, func(v version) bool { return f.Last[number] < v.revision && v.revision <= f.Revision }) {
 				violated("a watch would miss a change of %s, which is in %v, by the frontier %+v", key, versions, f)

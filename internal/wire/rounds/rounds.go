@@ -4,9 +4,10 @@ package rounds
 import (
 	"context"
 	"sync"
+	"time"
 )
 
-// An Asker asks one question at a time, each for all callers that arrived since the last began.
+// An Asker asks each question for all callers that arrived since the last began.
 type Asker[T any] struct {
 	wake     chan struct{}
 	mu       sync.Mutex
@@ -35,17 +36,49 @@ func (a *Asker[T]) Next() *Round[T] {
 
 // Run calls ask for each round, until ctx ends.
 func (a *Asker[T]) Run(ctx context.Context, ask func() T) {
-	for {
-		select {
-		case <-a.wake:
-		case <-ctx.Done():
-			return
-		}
-		a.mu.Lock()
-		round := a.upcoming
-		a.upcoming = nil
-		a.mu.Unlock()
-		round.Answer = ask()
-		close(round.Done)
+	for round := a.begin(ctx); round != nil; round = a.begin(ctx) {
+		round.answer(ask())
 	}
+}
+
+// RunPaced is Run with so many rounds under way at most, which begin a gap apart or more.
+func (a *Asker[T]) RunPaced(ctx context.Context, gap time.Duration, most int, ask func() T) {
+	turn := make(chan struct{}, 1) // to begin the next round
+	var beganAt time.Time
+	var askers sync.WaitGroup
+	begin := func() *Round[T] {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		time.Sleep(gap - time.Since(beganAt))
+		round := a.begin(ctx)
+		beganAt = time.Now()
+		return round
+	}
+	for range most {
+		askers.Go(func() {
+			for round := begin(); round != nil; round = begin() {
+				round.answer(ask())
+			}
+		})
+	}
+	askers.Wait()
+}
+
+// begin waits for a round to have a caller. It returns nil if ctx ends first.
+func (a *Asker[T]) begin(ctx context.Context) *Round[T] {
+	select {
+	case <-a.wake:
+	case <-ctx.Done():
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	round := a.upcoming
+	a.upcoming = nil
+	return round
+}
+
+func (r *Round[T]) answer(answer T) {
+	r.Answer = answer
+	close(r.Done)
 }

@@ -114,6 +114,13 @@ func (w *Writer) lastCall(c *client, write *Write, now time.Duration) bool {
 // sweepClients ends the parked writes whose time is up, and forgets the clients that have nothing left.
 func (w *Writer) sweepClients(now time.Duration) {
 	cs := &w.clients
+	w.ready = slices.DeleteFunc(w.ready, func(write *Write) bool {
+		over := now >= write.progress.sendBy
+		if over {
+			w.end(write, shardapi.Reply{Code: w.refusal()})
+		}
+		return over
+	})
 	cs.list = slices.DeleteFunc(cs.list, func(c *client) bool {
 		c.parked = slices.DeleteFunc(c.parked, func(write *Write) bool {
 			over := now >= write.progress.sendBy || w.failFast || w.lastCall(c, write, now)

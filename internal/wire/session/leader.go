@@ -14,9 +14,10 @@ type Conn interface {
 
 // A Leader is where writes go. The zero Leader says that there is none.
 type Leader struct {
-	Conn  Conn
-	Term  uint64
-	Clock *PeerClock
+	Conn    Conn
+	Term    uint64
+	Clock   *PeerClock
+	Stalled bool // shardapi.Beacon.Stalled
 }
 
 const (

@@ -34,11 +34,9 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 		r.releaseBy = max(now, w.recalls[len(w.recalls)-1].releaseBy)
 	}
 	for _, c := range w.clients.list {
-		if !w.lacksAnswer(c, r.mark) {
-			continue
-		}
-		if w.probe(c, now); r.waitsFor(c, now) {
-			r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+min(2*c.patience(), mostPatience)) // for a probe under way, and one more
+		if w.lacksAnswer(c, r.mark) {
+			w.probe(c, now)
+			r.await(c, now)
 		}
 	}
 	if w.recalls = append(w.recalls, r); r.releaseBy > now {
@@ -50,7 +48,7 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 // askForRecalls tells the leader that a write waits for a client that is far, or may be. A leader recalls only the routers that
 // it knows to be writing, so this one would else learn of its reads when they had overtaken the write, a whole probe later.
 func (w *Writer) askForRecalls(c *client, now time.Duration) {
-	if trip := c.line.Seen().RoundTrip; !c.probed && len(w.recalls) == 0 && (trip == 0 || trip > usualPatience) {
+	if trip := c.line.Seen().RoundTrip; w.options.Docket == nil && !c.probed && len(w.recalls) == 0 && (trip == 0 || trip > usualPatience) {
 		w.tell(shardapi.Hold{}, now)
 	}
 }
@@ -81,14 +79,29 @@ func (r *recall) waitsFor(c *client, now time.Duration) bool {
 	return now < c.probedAt+c.patience() && (c.probedAt <= r.heardAt || c.line.Seen().RoundTrip <= usualPatience)
 }
 
+// await has the recall wait for a client that has been probed, if that is worth it.
+func (r *recall) await(c *client, now time.Duration) {
+	if r.waitsFor(c, now) {
+		r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+min(2*c.patience(), mostPatience)) // for a probe under way, and one more
+	}
+}
+
+// waits reports whether any client is left to wait for.
+func (r *recall) waits(lacksAnswer func(*client) bool, now time.Duration) bool {
+	for ; len(r.awaited) > 0 && now < r.releaseBy; r.awaited = r.awaited[:len(r.awaited)-1] {
+		if c := r.awaited[len(r.awaited)-1]; lacksAnswer(c) && r.waitsFor(c, now) {
+			return true
+		}
+	}
+	return false
+}
+
 // release lets the reads of the oldest recalls go on, if no client is left to wait for.
 func (w *Writer) release(now time.Duration) {
 	for ; len(w.recalls) > 0; w.recalls = slices.Delete(w.recalls, 0, 1) {
 		r := &w.recalls[0]
-		for ; len(r.awaited) > 0 && now < r.releaseBy; r.awaited = r.awaited[:len(r.awaited)-1] {
-			if c := r.awaited[len(r.awaited)-1]; w.lacksAnswer(c, r.mark) && r.waitsFor(c, now) {
-				return
-			}
+		if r.waits(func(c *client) bool { return w.lacksAnswer(c, r.mark) }, now) {
+			return
 		}
 		w.adopt(r.mark)
 		w.tell(shardapi.Hold{Stamp: r.stamp}, now)

@@ -10,6 +10,7 @@
 package session
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -42,6 +43,10 @@ type Options struct {
 	ToStripe bool
 	// Heard is called on another goroutine with news of a client. It must call the Writer's Heard.
 	Heard func(line presence.Line, open bool)
+	// Docket is set for a router's Writers to the groups of a striped shard. When it has a permit that the
+	// Writer has waited for it calls Permitted, which must have Tick called on another goroutine.
+	Docket    *Docket
+	Permitted func()
 }
 
 // A Writer sends one router's writes to one Raft group.
@@ -72,8 +77,9 @@ type Writer struct {
 	unsent      bool // some of numbered have no attempt under way
 
 	clients clients
-	mark    mark     // what writes carry
-	recalls []recall // not yet released, oldest first
+	mark    mark        // what writes carry
+	recalls []recall    // not yet released, oldest first
+	down    atomic.Bool // there is no leader, or it is Stalled. The Docket reads this
 
 	credit  credit
 	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
@@ -105,7 +111,7 @@ func (w *Writer) HasWork() bool { return w.Waiting() || len(w.numbered) > 0 }
 
 // Waiting reports whether any write has yet to be sent, or reads wait for one. Tick should then be called every few milliseconds.
 func (w *Writer) Waiting() bool {
-	return w.queue.Len()+len(w.ready)+w.clients.parked > 0 || len(w.recalls) > 0
+	return w.queue.Len()+len(w.ready)+w.clients.parked > 0 || len(w.recalls) > 0 || w.drivesDocket() && w.options.Docket.holdsReads()
 }
 
 // LeaderLost returns when there was last a leader.
@@ -197,6 +203,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 	if w.leader != nil {
 		w.leaderLost = now
 	}
+	w.tellDocketOf(leader)
 	w.leader = leader.Clock
 	w.failFast = w.leader == nil && now-w.leaderLost > grace
 	if w.leader == nil {
@@ -222,7 +229,9 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 func (w *Writer) Pump(now time.Duration) {
 	w.fill(now)
 	w.release(now)
-	w.flush(now)
+	if w.flush(now); w.options.Docket != nil {
+		w.options.Docket.pump(w.options.Epoch.Add(now))
+	}
 }
 
 func (w *Writer) flush(now time.Duration) {
@@ -241,8 +250,11 @@ func (w *Writer) fill(now time.Duration) {
 	if now-w.usedAt > leaveSessionAfter {
 		w.session = 0
 	}
+	permitted := w.hasPermit(now)
 	if w.session == 0 {
 		w.openSession(now)
+	}
+	if w.session == 0 || !permitted {
 		return
 	}
 	for write, ok := w.next(now); ok; write, ok = w.next(now) {
@@ -305,8 +317,13 @@ func (w *Writer) number(write *Write) {
 func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
 	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Line.Seen
+	permit, permitted, present := w.admit(write, present, now)
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) || (p.unsentOf != nil && p.unsentOf.gone) {
 		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
+		return
+	}
+	if !permitted {
+		w.unsent = true
 		return
 	}
 	if !present {
@@ -328,7 +345,8 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
-		Tied:     p.tie.Line != nil,
+		Tied:     p.tie.Line != nil && w.options.Docket == nil,
+		Permit:   permit,
 		Stamp:    w.mark.stamp,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
@@ -341,6 +359,7 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) {
 	write := w.find(a.Seq)
 	if write == nil {
+		w.answeredLate(conn, a)
 		return
 	}
 	p := &write.progress
@@ -356,7 +375,9 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
-	if code == shardapi.Overtaken {
+	if code == shardapi.Overtaken && w.options.Docket != nil {
+		w.options.Docket.overtaken(write)
+	} else if code == shardapi.Overtaken {
 		stamp, _ := shardapi.ParseStamp(a.Reply.Body) // a wrong one only has the write overtaken again
 		w.adopt(mark{stamp, now})
 	}
@@ -432,6 +453,7 @@ func (w *Writer) forget(write *Write) {
 }
 
 func (w *Writer) end(write *Write, reply shardapi.Reply) {
+	w.leaveDocket(&write.progress, reply)
 	if reply.Code == shardapi.NoDictionary {
 		reply.Code = shardapi.Refused // it changed nothing, and a retry will be packed anew
 	}
@@ -482,7 +504,9 @@ func (w *Writer) Tick(now time.Duration) {
 	if w.failFast {
 		w.failQueued(now)
 	}
-	w.Pump(now)
+	if w.Pump(now); w.drivesDocket() {
+		w.options.Docket.tick()
+	}
 	w.queue.RoundTrip = w.trips.usual()
 	w.queue.Shed(now, w.shed)
 }
@@ -501,6 +525,8 @@ func (w *Writer) failQueued(now time.Duration) {
 func (w *Writer) Close(now time.Duration) bool {
 	w.leader, w.failFast = nil, true
 	w.failQueued(now)
-	w.sweep(now)
+	if w.sweep(now); w.drivesDocket() {
+		w.options.Docket.leave()
+	}
 	return len(w.numbered) == 0
 }

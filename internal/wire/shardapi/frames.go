@@ -31,8 +31,9 @@ type WriteRequest struct {
 	// A Tied write is a client's, which was still waiting after its router had heard of Stamp.
 	Tied    bool
 	Stamp   Stamp
-	Cost    int  // against the router's credit
-	InDoubt bool // an earlier attempt may have been appended
+	Permit  Permit // in a striped shard, in place of those
+	Cost    int    // against the router's credit
+	InDoubt bool   // an earlier attempt may have been appended
 	Command Command
 	Regular bool // it is the renewal of a key that renews as a node does
 }
@@ -40,7 +41,7 @@ type WriteRequest struct {
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
-	b = w.Stamp.Append(codec.AppendBool(b, w.Tied))
+	b = w.Permit.Append(w.Stamp.Append(codec.AppendBool(b, w.Tied)))
 	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
 		b = codec.AppendBool(b, true)
 	}
@@ -50,7 +51,7 @@ func (w WriteRequest) Append(b []byte) []byte {
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
-	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int())}
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int()), Permit: ReadPermit(&r)}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	w.Regular = r.Len() > 0 && r.Bool()
 	return w, r.Err()
@@ -192,11 +193,13 @@ type Beacon struct {
 	Roster             uint64        // the version of its roster
 	Voters             int           // in that roster
 	Voteless           bool          // it is joining or leaving the group
+	Stalled            bool          // it leads a stripe that has run no entry for seconds
 }
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendInt(codec.AppendUint(b, n.Roster), int64(n.Voters)), n.Voteless)
+	b = codec.AppendBool(b, n.Stalled)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, uint64(n.Dictionary)), n.Dictionaries), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
@@ -208,7 +211,7 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(),
+		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(),
 		Dictionary: packing.ID(r.Uint()), Dictionaries: r.Uint(), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),

@@ -11,7 +11,8 @@ import (
 const (
 	OpReport       Op = iota + 40 // Report; replies with Directives
 	OpDeleteAcross                // etcd's DeleteRange; only Reply.Revision, which is the deletion's
-	OpExclude                     // Exclusion; OK means that the stripe is settled through Reply.Revision
+	OpExclude                     // Exclusion; only in earlier releases' logs
+	OpRaiseFloor                  // Permit; a leader's own
 )
 
 // Reads that only an ordering group answers.
@@ -31,7 +32,7 @@ const (
 	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
 	AcrossStripes                  // the request needs the keys of several stripes
 	ClaimWanted                    // the report is of a new epoch, and must have a Claim
-	StripeReports                  // the stripe is not away, and has been asked to settle; the body is the Exclusion.Ticket, as an Int
+	StripeReports                  // only of an OpExclude
 )
 
 // A Mark is a place in a stripe's log.
@@ -66,7 +67,7 @@ func readList[T any](r *codec.Reader, read func(*codec.Reader) T) (list []T) {
 	return list
 }
 
-// An Exclusion asks the ordering group to settle a stripe that a router cannot hear. It is repeated, with what the answers bring, until one is OK.
+// An Exclusion is how an earlier release's router asked the ordering group to settle a stripe that it could not hear.
 type Exclusion struct {
 	Stripe int
 	Ticket int64 // from the first answer that was StripeReports, or 0
@@ -172,11 +173,12 @@ type Report struct {
 	Everywhere   uint64 // so many are in the log of every replica, or more
 	Compact      int64  // a revision that the stripe needs the shard compacted to, or 0
 	Claim        *Claim
-	// Settled, unless it is 0, repeats Directives.Settle. Held then covers every write whose client had given up by that answer.
-	Settled  time.Duration
-	Answered int64 // the same for Directives.Asked
-	// BeforeSkip is the last entry before the one that logged its latest SkipEntries, or zero if the replica does not know.
-	BeforeSkip Mark
+	Entries      []PermittedEntry // those after Ran that have a permit
+	// Unpermitted is set in the reports of earlier builds, which had exclusions and no permits. Only they use the next three.
+	Unpermitted bool
+	Settled     time.Duration
+	Answered    int64
+	BeforeSkip  Mark
 	// Unclaimed is set in the reports of earlier builds, whose stripes rejoined without a Claim.
 	Unclaimed bool
 	// Undated is set in the reports of earlier builds, whose stripes did not know when a lease was granted.
@@ -193,6 +195,7 @@ type Claim struct {
 	Absences []Absence   // the latest of other stripes, oldest first
 	Epochs   []EpochEnd  // of those in which it has left entries unrun
 	Lineage  Lineage
+	Floors   []Floor // the latest that it was told of
 	// ForgottenDelete is the revision of the last range delete before Deletes, or 0.
 	ForgottenDelete int64
 	// KeepsLeaseTime is unset in the claims of earlier builds, whose renewal of leases could shorten one, and counted a freeze twice.
@@ -217,14 +220,19 @@ func (p Report) Append(b []byte) []byte {
 	switch {
 	case p.Undated:
 		return b
-	case p.Claim == nil:
+	case p.Claim == nil && p.Unpermitted:
 		return append(b, 0)
+	case p.Claim == nil:
+		return appendList(append(b, 1), p.Entries)
 	}
 	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
-	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime || p.Claim.KeepsRevisions {
+	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime || p.Claim.KeepsRevisions || !p.Unpermitted {
 		b = codec.AppendBool(codec.AppendBool(b, p.Claim.KeepsLeaseTime), p.Claim.KeepsRevisions)
 	}
-	return b
+	if p.Unpermitted {
+		return b
+	}
+	return appendList(appendList(append(b, 1), p.Entries), p.Claim.Floors)
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -248,6 +256,12 @@ func ParseReport(b []byte) (Report, error) {
 		p.Claim.KeepsLeaseTime = r.Len() > 0 && r.Bool()
 		p.Claim.KeepsRevisions = r.Len() > 0 && r.Bool()
 	}
+	if p.Unpermitted = r.Len() == 0 || !r.Bool(); p.Unpermitted {
+		return p, r.Err()
+	}
+	if p.Entries = readList(&r, ReadPermittedEntry); p.Claim != nil {
+		p.Claim.Floors = readList(&r, ReadFloor)
+	}
 	return p, r.Err()
 }
 
@@ -263,9 +277,10 @@ const (
 	ResetLeases                            // only Leases exist; delete the keys of any other, and of earlier grants, at Revision
 	SkipEntries                            // drop the entries up to Through unrun
 	SealLease                              // Leases[0] has the seal whose number is in its TTL, or none if that is 0
-	Witness                                // remember Absence
+	Witness                                // remember Absence; only in earlier releases' logs
 	BeginEra                               // remember Era
-	lastDirective = BeginEra
+	KeepFloor                              // remember Floor
+	lastDirective = KeepFloor
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -280,6 +295,7 @@ type Directive struct {
 	Places    []Mark // with a range delete as it is first issued, every stripe's Through
 	Absence   *Absence
 	Era       *Era
+	Floor     *Floor
 	Repeats   *Origin // with a change that a recovery has issued again
 }
 
@@ -334,12 +350,16 @@ func (d *Directive) Append(b []byte) []byte {
 	}
 	b = codec.AppendInt(b, d.Revision)
 	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
-	if b = appendList(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases); d.Kind == Witness {
+	switch b = appendList(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases); d.Kind {
+	case Witness:
 		return d.Absence.Append(b)
-	} else if d.Kind == BeginEra {
+	case BeginEra:
 		return d.Era.Append(b)
+	case KeepFloor:
+		return d.Floor.Append(b)
+	default:
+		return b
 	}
-	return b
 }
 
 // ReadDirective reads what Directive.Append wrote, and reports whether it is well formed. The result shares no memory with r.
@@ -352,10 +372,14 @@ func ReadDirective(r *codec.Reader) (Directive, bool) {
 	}
 	d.Revision, d.Compacted, d.Through = r.Int(), r.Int(), ReadMark(r)
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
-	if d.Leases = readList(r, readLeaseTTL); d.Kind == Witness {
+	switch d.Leases = readList(r, readLeaseTTL); d.Kind {
+	case Witness:
 		d.Absence = new(ReadAbsence(r))
-	} else if d.Kind == BeginEra {
+	case BeginEra:
 		d.Era = new(ReadEra(r))
+	case KeepFloor:
+		d.Floor = new(ReadFloor(r))
+	default:
 	}
 	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease && d.Kind != SealLease || len(d.Leases) == 1)
 }
@@ -387,15 +411,12 @@ type Directives struct {
 	// A stripe that has done all through Issued has missed nothing through Revision.
 	Issued              uint64
 	Revision, Compacted int64
-	Owed                bool          // leases have changed that the stripe is to hear of when it next reports
-	Settle              time.Duration // unless it is 0, the stripe was excluded, and nothing runs until it reports that it has settled
-	Asked               int64         // unless it is 0, a router waits for the stripe to settle, and its writes go on
+	Owed                bool // leases or the floor have changed, and the stripe is to hear of that when it next reports
 }
 
 // Append appends the answer's encoding to b. It may leave out the end of List.
 func (d Directives) Append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendInt(AppendDirectives(b, d.List), int64(d.Settle)), d.Asked)
-	b = codec.AppendUint(codec.AppendUint(b, d.Epoch), d.Issued)
+	b = codec.AppendUint(codec.AppendUint(AppendDirectives(b, d.List), d.Epoch), d.Issued)
 	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
 }
 
@@ -406,7 +427,7 @@ func ParseDirectives(b []byte) (Directives, error) {
 	if !ok {
 		return Directives{}, codec.ErrMalformed
 	}
-	d := Directives{List: list, Settle: time.Duration(r.Int()), Asked: r.Int(), Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
+	d := Directives{List: list, Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
 	return d, r.Err()
 }
 
@@ -440,14 +461,17 @@ type Frontier struct {
 	Revision, Compacted int64
 	Kept                int64   // changes before this revision can no longer be read
 	Last                []int64 // for each stripe, a revision after which it has no change through Revision
+	// Terms has, for each stripe, the term of its last entry that was ordered. A replica in that term which has reached Last
+	// has the stripe's keys as they are at Revision. It is 0 if the stripe must first hear from the ordering group.
+	Terms []uint64
 }
 
 // Append appends the frontier's encoding to b.
 func (f Frontier) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, f.Revision), f.Compacted), f.Kept)
 	b = codec.AppendUint(b, uint64(len(f.Last)))
-	for _, last := range f.Last {
-		b = codec.AppendInt(b, f.Revision-last)
+	for i, last := range f.Last {
+		b = codec.AppendUint(codec.AppendInt(b, f.Revision-last), f.Terms[i])
 	}
 	return b
 }
@@ -457,8 +481,9 @@ func ParseFrontier(b []byte) (Frontier, error) {
 	r := codec.NewReader(b)
 	f := Frontier{Revision: r.Int(), Compacted: r.Int(), Kept: r.Int()}
 	f.Last = make([]int64, r.Count())
+	f.Terms = make([]uint64, len(f.Last))
 	for i := range f.Last {
-		f.Last[i] = f.Revision - r.Int()
+		f.Last[i], f.Terms[i] = f.Revision-r.Int(), r.Uint()
 	}
 	return f, r.Err()
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Keyless bool
 	// Tenure is nil unless the Client is a router's.
 	Tenure Tenure
+	// Docket is shared by the Clients that write to the groups of one striped shard.
+	Docket *session.Docket
 }
 
 // A View is what the Client last heard of its shard.
@@ -81,7 +83,10 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Heard: c.heard}, 0)
+	c.writer = session.NewWriter(session.Options{
+		NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Heard: c.heard,
+		Docket: o.Docket, Permitted: func() { go c.update(c.writer.Tick) },
+	}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, member: r})
@@ -251,6 +256,16 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			answers.handOver()
 			c.update(func(now time.Duration) {
 				c.writer.Recalled(conn, stamp, now)
+				c.tickSoonLocked()
+			})
+		case shardapi.FramePermit:
+			permit, err := shardapi.ParsePermit(payload)
+			if err != nil || c.options.Docket == nil {
+				return
+			}
+			answers.handOver()
+			c.update(func(time.Duration) {
+				c.options.Docket.Permitted(conn, permit)
 				c.tickSoonLocked()
 			})
 		case shardapi.FramePiece:

@@ -122,7 +122,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader session.Leader
 	if next.leader != nil {
 		k := &next.leader.contact
-		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock}, next.leader
+		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock, Stalled: k.beacon.Stalled}, next.leader
 	}
 	if next.fallback != nil {
 		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision

@@ -46,5 +46,8 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 
 // worthVouching reports whether to ask the followers directly. reads counts the linearizable reads under way, this one too.
 func (c *Client) worthVouching(routes *routes, reads int64) bool {
+	if d := c.options.Docket; d != nil && c.options.Shard.Whole == nil && d.Keeps() {
+		return false // the leader must ask the holders of permits, and asks its followers meanwhile
+	}
 	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= routes.news.Voters/2
 }

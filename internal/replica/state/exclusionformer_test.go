@@ -10,6 +10,15 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// newFormerShard returns one whose ordering group gets the commands of an earlier release's log.
+func newFormerShard(t *testing.T, stripes int) *stripedShard {
+	s := newStripedShard(t, stripes)
+	for _, st := range s.stripes {
+		st.former = true
+	}
+	return s
+}
+
 func (s *stripedShard) excludeFirst() {
 	s.Helper()
 	s.pass(2 * awayAfter)
@@ -22,7 +31,7 @@ func (s *stripedShard) excludeFirst() {
 // reportSettled returns what the ordering group wants settled next, and how it answered the stripe's writes.
 func (s *stripedShard) reportSettled(st *loneStripe, settled time.Duration) (settle time.Duration, answers []shardapi.Code) {
 	s.Helper()
-	r := st.Progress().Report
+	r := st.report()
 	r.Settled = settled
 	d, err := shardapi.ParseDirectives(s.do(shardapi.OpReport, r.Append(nil), shardapi.OK).Body)
 	if err == nil {
@@ -34,7 +43,7 @@ func (s *stripedShard) reportSettled(st *loneStripe, settled time.Duration) (set
 		s.Fatal(err)
 	}
 	s.restore(s.disk())
-	return d.Settle, answers
+	return s.ordering.ledgers[r.Stripe].returnedAt, answers
 }
 
 func TestAnExcludedStripesWritesNeverRun(t *testing.T) {
@@ -68,7 +77,7 @@ func TestAnExcludedStripesWritesNeverRun(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStripedShard(t, 2)
+			s := newFormerShard(t, 2)
 			st := s.stripes[0]
 			s.write(0, "before", 0)
 			s.settle()
@@ -107,7 +116,7 @@ func TestAnExclusionOutlastsTheOrderingGroupsRecovery(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStripedShard(t, 2)
+			s := newFormerShard(t, 2)
 			s.settle()
 			st := s.stripes[0]
 			st.commit(putCommand("settled", nil, 0))
@@ -151,7 +160,7 @@ func TestAnExclusionThatIsNotInForceDropsNoWriteInARecovery(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := newStripedShard(t, 2)
+			s := newFormerShard(t, 2)
 			s.settle()
 			st := s.stripes[0]
 			old := play(s, st)
@@ -170,18 +179,18 @@ func TestAnExclusionThatIsNotInForceDropsNoWriteInARecovery(t *testing.T) {
 // A survivor whose log ended with such an entry could not show that its exclusion had ended.
 func TestNoEntryRunsThatPrecedesTheSkipInTheLog(t *testing.T) {
 	for want, restarts := range map[string]bool{"after[]": false, "[]": true} {
-		s := newStripedShard(t, 1)
+		s := newFormerShard(t, 1)
 		s.settle()
 		st := s.stripes[0]
 		st.commit(putCommand("held", nil, 0))
 		s.excludeFirst()
-		r := st.Progress().Report
+		r := st.report()
 		r.Settled, _ = s.reportSettled(st, 0)
 		s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
 		st.commit(putCommand("between", nil, 0))
 		s.report(st)
 		if st.commit(putCommand("after", nil, 0)); restarts {
-			st.restore(st.disk())
+			st.beforeSkip = shardapi.Mark{}
 		}
 		s.settle()
 		same(t, "the shard", s.contents(), want)
@@ -189,7 +198,7 @@ func TestNoEntryRunsThatPrecedesTheSkipInTheLog(t *testing.T) {
 }
 
 func TestAStripeThatReportsIsAskedToSettle(t *testing.T) {
-	s := newStripedShard(t, 1)
+	s := newFormerShard(t, 1)
 	s.settle()
 	st := s.stripes[0]
 	ask := func(ticket int64, want shardapi.Code) int64 {
@@ -199,10 +208,13 @@ func TestAStripeThatReportsIsAskedToSettle(t *testing.T) {
 		return r.Int()
 	}
 	answer := func(ticket int64) (asked int64) {
-		r := st.Progress().Report
+		r := st.report()
 		r.Answered = ticket
-		d, _ := shardapi.ParseDirectives(s.do(shardapi.OpReport, r.Append(nil), shardapi.OK).Body)
-		return d.Asked
+		s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
+		if l := s.ordering.ledgers[0]; l.asked > l.answered {
+			return l.asked
+		}
+		return 0
 	}
 	first := ask(0, shardapi.StripeReports)
 	same(t, "what the stripe is asked", answer(0), first)
@@ -216,4 +228,21 @@ func TestAStripeThatReportsIsAskedToSettle(t *testing.T) {
 	ask(second, shardapi.OK)
 	s.settle()
 	same(t, "the shard", s.contents(), "held[]")
+}
+
+func TestAnUpgradeSkipsWhatAnEarlierBuildLeftUnordered(t *testing.T) {
+	for _, excluded := range []bool{false, true} {
+		s := newFormerShard(t, 1)
+		s.settle()
+		st := s.stripes[0]
+		st.commit(putCommand("ordered", nil, 0))
+		s.orderUnheard()
+		if st.commit(putCommand("held", nil, 0)); excluded {
+			s.excludeFirst()
+		}
+		st.former = false
+		s.settle()
+		s.write(0, "later", 0)
+		same(t, "the shard", s.contents(), "later ordered[]")
+	}
 }

@@ -2,28 +2,17 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// A linearizable read of one key must settle the timed-out writes of every stripe, since a client may use its revision to read
-// the rest. So that it need not wait for a stripe that is away, a router has that stripe excluded: no write that the stripe
-// has taken by the end of its exclusion, and that has no revision yet, ever gets one.
+// Only the logs of earlier releases have exclusions, and this file replays them. Floors (floor.go) do their job now.
 //
-// The exclusion ends with the stripe's next report. The stripe then does what it would for a linearizable read, so that every write
-// whose client has given up is in its log or never will be, and reports that. The ordering group has it skip those entries.
-//
-// A recovered ordering group must know whether an exclusion that it finds in its log is still in force. So a read relies on one
-// only after a second command, which proves that the first was committed. And no entry runs that precedes the skip in the stripe's
-// log, so a stripe that has not followed the skip holds nothing that has run since.
-//
-// The ordering group's survivor may have missed the exclusion. So the other stripes are its witnesses, and none answers a
-// linearizable read before its own log has the exclusions that it has heard of.
-//
-// A stripe that reports is not excluded. The ordering group asks it to settle on the router's behalf, and skips nothing.
+// A router had a stripe excluded that a read could not reach, with two commands, and the other stripes were told as witnesses.
+// The stripe later reported that it had settled, and was made to skip all entries up to the one that logged that skip.
+// A stripe that still reported was only asked to settle, with a ticket.
 
 // An exclusion is a ledger's part in this.
 type exclusion struct {
@@ -36,22 +25,6 @@ type exclusion struct {
 
 // tickets number the requests that a stripe settle. They are never below the revision, so a recovery does not issue one again.
 type tickets struct{ asked, answered int64 }
-
-func (t tickets) awaited() int64 {
-	if t.asked > t.answered {
-		return t.asked
-	}
-	return 0
-}
-
-// A skip is what a SkipEntries dropped. It outlasts the directive, for a survivor that was behind.
-type skip struct {
-	number         uint64 // the directive's
-	after, through shardapi.Mark
-}
-
-// A ledger keeps so many skips, and a stripe so many absences. Each takes an exclusion, and so at least awayAfter.
-const mostSkips = 1024
 
 func (o *ordering) exclude(body []byte) (code shardapi.Code, ticket int64) {
 	e, err := shardapi.ParseExclusion(body)
@@ -96,7 +69,7 @@ func (o *ordering) callWitnesses(e shardapi.Exclusion) {
 
 func (st *stripe) witness(d *shardapi.Directive) {
 	st.absences = append(st.absences, *d.Absence)
-	st.absences, st.Witnessed = st.absences[max(len(st.absences)-mostSkips, 0):], d.Number
+	st.absences = st.absences[max(len(st.absences)-mostSkips, 0):]
 }
 
 // missedSkip returns the entries of a claimant that an exclusion has ruled out, if others have witnessed one whose skip it has not followed.
@@ -113,7 +86,15 @@ func missedSkip(r *shardapi.Report, absences []shardapi.Absence) (missed skip, f
 	return missed, found
 }
 
-// orderOrSkip decides what becomes of the entries that a stripe reports.
+// endExclusions takes a stripe's first report with permits. An earlier build's entries have none, and reads may have settled them.
+func (l *ledger) endExclusions(r *shardapi.Report) {
+	if l.exclusion != (exclusion{}) || !l.permitted && l.ordered.Index > 0 {
+		l.skip(r.Held)
+	}
+	l.exclusion, l.tickets, l.permitted = exclusion{}, tickets{}, true
+}
+
+// orderOrSkip decides what becomes of the entries in an earlier build's report.
 func (o *ordering) orderOrSkip(l *ledger, r shardapi.Report) {
 	switch {
 	case l.excluded:
@@ -140,31 +121,4 @@ func (l *ledger) outlasting() exclusion {
 		return e
 	}
 	return exclusion{} // what has no revision here may have had one
-}
-
-func (l *ledger) skip(through shardapi.Mark) {
-	if through.Index > l.ordered.Index {
-		l.issue(shardapi.Directive{Kind: shardapi.SkipEntries, Through: through})
-		l.skips = append(l.skips, skip{number: l.issued, after: l.ordered, through: through})
-		l.skips, l.ordered = l.skips[max(len(l.skips)-mostSkips, 0):], through
-	}
-}
-
-// skipHeld drops entries unrun. Their routers send the writes again if their clients still wait.
-func (st *stripe) skipHeld(d *shardapi.Directive, answerer Answerer) error {
-	return st.takeHeld(d, func(e heldEntry) error {
-		answer, finish := answerer(e.mark.Index)
-		defer finish()
-		if answer == nil {
-			return nil
-		}
-		entry := new(DecodedEntry)
-		if err := entry.Decode(e.entry); err != nil {
-			return fmt.Errorf("skipping entry %d: %w", e.mark.Index, err)
-		}
-		for i := range entry.commands {
-			answer(i, shardapi.Reply{Code: shardapi.Resend})
-		}
-		return nil
-	})
 }

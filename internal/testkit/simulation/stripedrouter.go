@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/session"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A stripedRouter has a client for each group of a striped shard. They share a Docket and their callers' line.
+type stripedRouter struct {
+	*stripedShard
+	clients map[*world]*client
+	cancels []func() bool // of its puts
+}
+
+func (s *stripedShard) startRouter() *stripedRouter {
+	r := &stripedRouter{stripedShard: s, clients: map[*world]*client{}}
+	docket := session.NewDocket(func() time.Time { return time.Time{}.Add(s.order.now) })
+	for _, w := range slices.Backward(s.groups()) {
+		r.clients[w] = &client{world: w, router: startRouter(w, docket)}
+		r.clients[w].router.line = r.clients[s.order].router.line
+	}
+	return r
+}
+
+// freeze stops the router for good, with its connections open. Its callers give up.
+func (r *stripedRouter) freeze() {
+	for _, cancel := range r.cancels {
+		cancel()
+	}
+	for _, c := range r.clients {
+		c.router.stopped = true
+	}
+	r.order.note("router frozen")
+}
+
+func (r *stripedRouter) work() {
+	w := r.order
+	key := fmt.Sprint("key-", w.rand.IntN(2*sharedKeys))
+	switch n, c := w.rand.IntN(40), r.clients[w]; {
+	case n < 15:
+		r.put(key, 0)
+	case n < 21:
+		r.putAndGiveUp(key)
+	case n < 35:
+		r.read(key)
+	case c.calls >= mostCalls:
+	case n == 35:
+		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(r.through)}, func(shardapi.Reply) {})
+	case n == 36:
+		c.call(shardapi.OpDeleteAcross, &etcdserverpb.DeleteRangeRequest{Key: []byte("key-"), RangeEnd: []byte("key.")}, func(reply shardapi.Reply) {
+			if reply.Code == shardapi.OK {
+				r.deletes = append(r.deletes, reply.Revision)
+				w.note("range deleted", "revision", reply.Revision)
+			}
+		})
+	case r.leasing:
+		r.serial++
+		id := r.serial
+		key := fmt.Sprint(leasedPrefix, id)
+		granted := w.history.beginRenewal(key)
+		c.call(shardapi.OpLeaseGrant, &etcdserverpb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL / time.Second)}, func(reply shardapi.Reply) {
+			if granted(reply) {
+				r.put(key, id)
+			}
+		})
+	}
+}
+
+func (r *stripedRouter) put(key string, lease int64) (cancel func() bool) {
+	c := r.clients[r.stripeOf(key)]
+	if c.calls >= mostCalls {
+		return func() bool { return false }
+	}
+	r.serial++
+	value, began := fmt.Sprint(r.number(c.world), "-", r.serial), c.now
+	check := r.order.history.beginPut(key, value)
+	cancel = c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(reply shardapi.Reply) {
+		if reply.Code == shardapi.Unknown {
+			r.doubted = append(r.doubted, value)
+		}
+		if reply.Code != shardapi.OK {
+			check(reply)
+			return
+		}
+		c.history.newestAckedBegan = max(c.history.newestAckedBegan, began)
+		r.onceRecorded(c.world, reply.Revision, func() { check(reply) })
+	})
+	r.cancels = append(r.cancels, cancel)
+	return cancel
+}
+
+// putAndGiveUp cancels a put while it may be anywhere on its way, and at once has any router read any key.
+func (r *stripedRouter) putAndGiveUp(key string) {
+	w, cancel := r.order, r.put(key, 0)
+	w.after(w.upTo(100*time.Millisecond), func() {
+		if cancel() {
+			w.note("write canceled")
+			pick(w, r.routers...).read(fmt.Sprint("key-", w.rand.IntN(2*sharedKeys)))
+		}
+	})
+}
+
+func (r *stripedRouter) read(key string) {
+	check, doubted := r.order.history.beginRead(key), r.doubted
+	r.get(key, func(reply shardapi.Reply) {
+		r.settle(doubted, reply.Revision)
+		r.onceRecorded(r.stripeOf(key), reply.Revision, func() { check(reply) })
+	})
+}
+
+// get makes a linearizable read as package stripes does. It asks every replica, so done may be called several times, or never.
+func (s *stripedShard) get(key string, done func(shardapi.Reply)) {
+	stripe := s.stripeOf(key)
+	get := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key)})}, reply: func(reply shardapi.Reply) {
+		if reply.Code != shardapi.Resend {
+			done(reply)
+		}
+	}}
+	s.order.askAll(request{Command: shardapi.Command{Op: shardapi.OpFrontier}, reply: func(reply shardapi.Reply) {
+		if reply.Code != shardapi.OK {
+			return
+		}
+		f, number := parsed(shardapi.ParseFrontier(reply.Body)), s.number(stripe)
+		if f.Terms[number] == 0 || stripe.chance(0.2) {
+			stripe.askAll(get)
+			return
+		}
+		m := pick(stripe, stripe.machines...)
+		stripe.network.send(clientSide, m.id, func() {
+			m.receive(func(p *process) {
+				if stats := p.store.Stats(); p.node.Status().Readable && !stats.Incomplete && p.node.Term() == f.Terms[number] && stats.Revision >= f.Last[number] {
+					reply := p.store.Read(get.Op, get.Body, nil)
+					reply.Revision = max(reply.Revision, f.Revision)
+					p.note("read by the frontier")
+					get.answer(reply)
+				}
+			})
+		})
+	}})
+}

@@ -1,0 +1,42 @@
+# Permits and the floor
+
+A linearizable read settles every write whose client gave up before it. On a striped shard that made each get ask every stripe, and each stripe
+recall every router that was writing. Nine in ten Event writes begin with a get. So the rollout, which offers 150,000 events/s, stored 23,000 to 31,000
+on three stripes (5c2e8a49), a third of what one group did. A stripe that did not answer had to be excluded, with witnesses, and one path out of
+an exclusion never ended.
+
+## Two designs
+
+**Narrow the promise.** A get asks only its own stripe, and settles only that stripe's writes. It is the commit "Try gets that settle only their own stripe's writes".
+
+**Give the question one owner.** The ordering group's leader gives permits to the routers that write, and asks those routers before it answers a read.
+`shardapi.Permit` states the protocol. The first plan committed a floor for every round of reads, which would have skipped and resent every write that was between
+its stripe's commit and its revision. As built, a router vouches for the writes whose clients still wait, so a floor is committed only after a fault or for a write that stays in doubt.
+
+Both played the whole rollout on three stripes, in turn, on a quiet 32-core machine: `keyspace drill rig --shard events:stripes=3 --duration 8s`, seeds 41 to 43.
+Both include the batching of gets, which had landed since 5c2e8a49, so the step from 31,000 is not all theirs.
+
+| | Stored/s | The get's median | µs of CPU for an event |
+|---|---|---|---|
+| Narrow | 84,000, 101,000, 112,000 | 266, 469, 352 ms | 116, 95, 88 |
+| Permits (kept) | 87,000, 112,000, 117,000 | 216, 221, 202 ms | 109, 93, 89 |
+
+Narrowing the promise buys nothing. That get still recalls the routers at its stripe and then asks the ordering group, so a client is pinged once for each stripe, where permits ping it once.
+In both, the machines of the clients and routers were the limit, at over 8 of 9 cores.
+
+## What it costs
+
+- A write that is given up holds the gets of all stripes until it has an outcome. Skipping it at once would let one impatient client starve a slow stripe, since a floor also rules out others' writes of that age.
+- A floor must outlive a recovery of the ordering group. So every stripe logs it, and answers no linearizable read until it has.
+
+## How it was checked
+
+The simulation cancels writes and reads other stripes, freezes routers, replaces the ordering leader, and ends some runs by recovering every group from one disk.
+It passed 1,500 seeds. Eight safeguards were removed in turn (`sabotage.sh`), and each removal was caught within 140 seeds.
+A recorded history of 15,545 calls under 18 faults, with 734 writes applied in doubt, broke no promise. A cluster of 5fccd61 that was killed with a stripe excluded opened whole.
+
+Two findings were mistakes in the checks.
+
+- One seed in 200 ran a settled put after a recovery. The simulation had picked the survivor with the longest log in memory. That was a leader whose followers had committed the floor before its own disk had it.
+  So every survivor had missed the read, which is a known issue of `recover`. It now picks the best disk.
+- Removing a new leader's first floor was not caught in 2,000 seeds. I took that for a gap and added an act that replaces the leader. The patch was at fault: it left a path that raised the floor at the first read.
