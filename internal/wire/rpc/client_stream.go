@@ -14,6 +14,7 @@ type ClientStream struct {
 	duplex
 	spares       [][]byte // from Reuse
 	stopWatching func() bool
+	ended        chan struct{}
 	each         func(message []byte) // set by Each, under t.mu
 }
 
@@ -25,7 +26,7 @@ func (c *Conn) NewStream(ctx context.Context, method string) (*ClientStream, err
 	if err != nil {
 		return nil, err
 	}
-	s := new(ClientStream)
+	s := &ClientStream{ended: make(chan struct{})}
 	s.openLocked(&c.t, id, s)
 	s.stopWatching = s.abortWith(ctx)
 	return s, nil
@@ -84,12 +85,21 @@ func (s *ClientStream) Each(each func(message []byte)) {
 	}
 }
 
+// Wait is for a stream that has an Each. It returns once the stream has closed, with the error that Recv would.
+func (s *ClientStream) Wait() error {
+	<-s.ended
+	return s.endErrorLocked() // which no longer changes
+}
+
 // Reuse takes back a message that Recv returned, and receives a later one into its memory.
 func (s *ClientStream) Reuse(message []byte) {
 	const maxSpares = 8
 	s.t.mu.Lock()
 	defer s.t.unlock()
-	if len(s.spares) < maxSpares {
+	if s.prefixFilled == 0 { // this one is still in the cache
+		message, s.message = s.message, message[:0]
+	}
+	if message != nil && len(s.spares) < maxSpares {
 		s.spares = append(s.spares, message[:0])
 	}
 }
@@ -119,4 +129,5 @@ func (s *ClientStream) abortLocked(why *status.Status) { s.resetLocked(http2.Err
 func (s *ClientStream) closedLocked(why *status.Status) {
 	s.stopWatching()
 	s.duplex.closedLocked(why)
+	close(s.ended)
 }

@@ -109,6 +109,10 @@ func TestEachTakesMessagesOldAndNewInOrder(t *testing.T) {
 			t.Fatalf("message %d is out of place", i)
 		}
 	}
+	stream.CloseSend()
+	if err := stream.Wait(); !errors.Is(err, io.EOF) {
+		t.Errorf("the stream ended with %v", err)
+	}
 }
 
 func TestOnlyAReusedMessageIsOverwritten(t *testing.T) {

@@ -98,7 +98,7 @@ func (a *Followers) Prepare(ctx context.Context, env *Env) error {
 	return Each(a.Count, dialsAtOnce, func(i int) (err error) {
 		f := &follower{Followers: a, flow: env.Recorder.Flow(a.Flow)}
 		f.watch = client.Watch{Pool: shared, Prefix: a.Prefix(i), Recorder: env.Recorder, Busy: a.Busy, List: f.list, Handle: f.handle}
-		f.watch.NoPrev = env.Plan.Calls == plan.Kubernetes138
+		f.watch.NoPrev, f.watch.Prompt = env.Plan.Calls == plan.Kubernetes138, a.StallUntil == 0
 		endpoints := env.Plan.Endpoints[resource]
 		switch first := i % len(endpoints); a.Connection {
 		case Idle:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,8 @@ type Watch struct {
 	// Busy gives the stream the window that a stock client would grow for it, since a megabyte a round trip
 	// cannot carry a flood. It also keeps the memory of responses for later ones.
 	Busy bool
+	// Prompt says that Handle never waits. It then runs on the connection's goroutine, while the response is still in the cache.
+	Prompt bool
 	// NoPrev leaves previous values out.
 	NoPrev bool
 	// List brings the watcher up to date by other means, and returns the revision that it reached.
@@ -179,10 +182,7 @@ func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 
 func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 	for {
-		var err error
-		for err == nil {
-			err = w.receive(stream)
-		}
+		err := w.receiveAll(stream)
 		stream.Close()
 		ended, broken := time.Now(), ctx.Err() == nil && !errors.Is(err, errCompacted)
 		if broken {
@@ -205,12 +205,42 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 	}
 }
 
-// receive handles one response. Events are read in place, and only the rest goes through the generated code.
+// receiveAll handles responses until one fails or the stream ends.
+func (w *Watch) receiveAll(stream *rpc.ClientStream) (err error) {
+	if !w.Prompt {
+		for err == nil {
+			err = w.receive(stream)
+		}
+		return err
+	}
+	var taking sync.Mutex // guards err, so that no response is handled after the return
+	stream.Each(func(message []byte) {
+		taking.Lock()
+		defer taking.Unlock()
+		if err != nil {
+			return
+		}
+		if err = w.take(stream, message); err != nil {
+			stream.Close()
+		}
+	})
+	ended := stream.Wait()
+	taking.Lock()
+	defer taking.Unlock()
+	err = cmp.Or(err, ended)
+	return err
+}
+
 func (w *Watch) receive(stream *rpc.ClientStream) error {
 	message, err := stream.Recv()
 	if err != nil {
 		return err
 	}
+	return w.take(stream, message)
+}
+
+// take handles one response. Events are read in place, and only the rest goes through the generated code.
+func (w *Watch) take(stream *rpc.ClientStream, message []byte) error {
 	defer w.wake()
 	if w.Busy {
 		defer stream.Reuse(message)
