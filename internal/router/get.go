@@ -1,12 +1,14 @@
 package router
 
 import (
+	"context"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/gets"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -14,7 +16,7 @@ import (
 	"example.com/keyspace.git/internal/wire/warm"
 )
 
-// A get is a client's linearizable read of one key, on its way in a batch. Like a write, it has no goroutine and is recycled.
+// A get is a client's read of one key, on its way in a batch. Like a write, it has no goroutine and is recycled.
 type get struct {
 	claim  claim
 	call   *rpc.Call
@@ -26,8 +28,16 @@ var getPool warm.Pool[get]
 
 // A getWay is how gets reach one Raft group.
 type getWay struct {
-	*gets.Batcher
-	group *shardclient.Client
+	linearizable, serializable *gets.Batcher
+	group                      *shardclient.Client
+}
+
+// serializable is a source whose reads may be stale.
+type serializable struct{ gets.Source }
+
+func (s serializable) Borrow(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	read.Linearizable = false
+	return s.Source.Borrow(ctx, read)
 }
 
 // newGetWays returns one for each stripe of a shard, or one for a shard that has none.
@@ -39,27 +49,30 @@ func (s *shard) newGetWays(source gets.Source) (ways []getWay) {
 	if s.Class.Policy().RationsWork {
 		turns = rationedGets
 	}
+	turns /= min(len(groups), mostTurnShares)
 	for _, group := range groups {
-		ways = append(ways, getWay{gets.NewBatcher(source, turns/min(len(groups), mostTurnShares)), s.groups[group.Name]})
+		ways = append(ways, getWay{gets.NewBatcher(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]})
 	}
 	return ways
 }
 
-// startGet refuses a get whose swap would be refused.
+// startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
 func startGet(call *rpc.Call, c claim) {
 	way := c.shard.getWays[0]
 	if stripes := len(c.shard.getWays); stripes > 1 {
 		way = c.shard.getWays[topology.StripeOf(c.key, stripes)]
 	}
-	beforeSwap := c.ticket
+	batcher, beforeSwap := way.linearizable, c.ticket
 	beforeSwap.Step = admission.Get
-	if retryAfter, barred := way.group.Bars(beforeSwap); barred {
+	if c.prompt {
+		batcher = way.serializable
+	} else if retryAfter, barred := way.group.Bars(beforeSwap); barred {
 		c.fail(call, outcome{shardapi.Refused, retryAfter})
 		return
 	}
 	g := getPool.Get()
 	g.claim, g.call = c, call
-	way.Submit(c.ticket, g)
+	batcher.Submit(c.ticket, g)
 }
 
 // Key is the one that is read.
@@ -91,7 +104,7 @@ func (g *get) Found(revision int64, response []byte) {
 // Failed answers the client, unless the key is to be read by itself.
 func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
 	if code == shardapi.Underpriced {
-		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key}}).serveOnePage(g.call)
+		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}}).serveOnePage(g.call)
 	} else {
 		g.claim.fail(g.call, outcome{code, retryAfter})
 	}

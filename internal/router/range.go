@@ -86,9 +86,9 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		go func() { call.Reply(p.answerProbe(call.Context(), call.Body(), linearizable)) }()
 		return nil
 	}
-	if op := &request.Ops[0]; op.IsPlainGet() && !p.isPrompt(op) {
+	if op := &request.Ops[0]; op.IsPlainGet() && !p.cluster.IsHealthKey(op.Key) {
 		c, err := p.admitToOneShard(call, "read", request.Spans(), d)
-		if err == nil {
+		if c.prompt = op.Serializable; err == nil {
 			startGet(call, c)
 		}
 		return err

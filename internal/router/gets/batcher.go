@@ -1,7 +1,7 @@
-// Package gets makes one read of a Raft group for many clients' linearizable gets.
+// Package gets makes one read of a Raft group for many clients' gets.
 //
-// A batch's read begins after all its gets have arrived, and ends before any is answered. So it is a linearizable
-// read for each of them, and settles what a read of their own would. A get costs no goroutine, context or frame.
+// A batch's read begins after all its gets have arrived, and ends before any is answered. So if it is linearizable,
+// it is for each of them, and settles what a read of their own would. A get costs no goroutine, context or frame.
 package gets
 
 import (
