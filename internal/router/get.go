@@ -103,8 +103,8 @@ func (g *get) Found(revision int64, response []byte) {
 
 // Failed answers the client, unless the key is to be read by itself.
 func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
-	if code == shardapi.Underpriced {
-		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}}).serveOnePage(g.call)
+	if large := code == shardapi.ResponseTooLarge; large || code == shardapi.Underpriced {
+		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}, large: large}).serveOnePage(g.call)
 	} else {
 		g.claim.fail(g.call, outcome{code, retryAfter})
 	}

@@ -31,6 +31,7 @@ type query struct {
 	claim
 	op     etcdwire.Op
 	pieces []topology.Piece // only if it spans shards
+	large  bool             // it is of one key, whose value is known to be so
 }
 
 func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*query, error) {
@@ -119,7 +120,10 @@ func (p *port) isPrompt(op *etcdwire.Op) bool {
 
 func (q *query) serveOnePage(call *rpc.Call) {
 	read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
-	q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
+	if q.large && q.shard.ration == nil {
+		read.Bulk = true // as shard.read would find, a round trip later
+	}
+	q.serveWhole(call, !q.small(), func(ctx context.Context, room *room) (response, error) {
 		p := q.shard.readPage(ctx, q.ticket, read)
 		room.keep(p.buffer)
 		return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err

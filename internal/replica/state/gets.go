@@ -30,7 +30,9 @@ func (x *execution) answerGet(key []byte, v *mvcc.Version) {
 		x.out = etcdwire.AppendPassed(x.out)
 	case v == nil:
 		x.out = etcdwire.AppendAbsent(x.out)
-	case v.PlainSize()+keyValueOverhead > CheapReadWork || len(x.out) > shardapi.PageBytes-CheapReadWork:
+	case v.PlainSize()+keyValueOverhead > CheapReadWork:
+		x.out = etcdwire.AppendLarge(x.out)
+	case len(x.out) > shardapi.PageBytes-CheapReadWork:
 		x.out = etcdwire.AppendPassed(x.out)
 	default:
 		kv := v.KeyValue()

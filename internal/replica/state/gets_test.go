@@ -13,7 +13,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const passed = "passed"
+const passed, tooLarge = "passed", "too large"
 
 // getTogether returns each key's response.
 func (s *shard) getTogether(keys ...string) (responses []string) {
@@ -29,6 +29,8 @@ func (s *shard) getTogether(keys ...string) (responses []string) {
 		response, code := etcdwire.AppendGetResponse(nil, &answers, []byte(key), nil)
 		if code == shardapi.Underpriced {
 			response = []byte(passed)
+		} else if code == shardapi.ResponseTooLarge {
+			response = []byte(tooLarge)
 		} else if code != shardapi.OK {
 			s.Fatalf("%q got code %d", key, code)
 		}
@@ -67,6 +69,6 @@ func TestGetsPassWhatWouldHoldOthersUp(t *testing.T) {
 	s.put("large", make([]byte, CheapReadWork), 0)
 	s.put("middling", make([]byte, CheapReadWork/2), 0)
 	s.do(shardapi.OpFence, shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("f"), End: []byte("g")}, Level: shardapi.NoAccess}.Append(nil), shardapi.OK)
-	same(t, "responses", s.getTogether("fenced", "fenced and absent", "large", "middling"), []string{passed, passed, passed, s.getAlone("middling")})
+	same(t, "responses", s.getTogether("fenced", "fenced and absent", "large", "middling"), []string{passed, passed, tooLarge, s.getAlone("middling")})
 	same(t, "past a page", slices.Compact(s.getTogether(slices.Repeat([]string{"middling"}, 100)...)), []string{s.getAlone("middling"), passed})
 }

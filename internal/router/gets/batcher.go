@@ -37,7 +37,7 @@ type Get interface {
 	Leaves(at time.Time)
 	// Found takes a RangeResponse without its header, which is valid during the call only.
 	Found(revision int64, response []byte)
-	// Failed takes Underpriced for a get that needs a read of its own.
+	// Failed takes Underpriced or ResponseTooLarge for a get that needs a read of its own.
 	Failed(code shardapi.Code, retryAfter time.Duration)
 }
 

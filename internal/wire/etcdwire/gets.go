@@ -11,6 +11,7 @@ const (
 	absentField = 1 // empty
 	foundField  = 2 // a KeyValue without its key
 	passedField = 3 // empty
+	largeField  = 4 // empty
 )
 
 // mostGetKeyBytes keeps the keys of a batch small.
@@ -27,6 +28,9 @@ func AppendAbsent(b []byte) []byte { return AppendLength(b, absentField, 0) }
 // AppendPassed appends the answer for a key that needs a read of its own.
 func AppendPassed(b []byte) []byte { return AppendLength(b, passedField, 0) }
 
+// AppendLarge is AppendPassed for a key whose value is too large for a cheap read.
+func AppendLarge(b []byte) []byte { return AppendLength(b, largeField, 0) }
+
 // AppendFound appends the answer for a key that exists.
 func AppendFound(b []byte, kv KeyValue) []byte {
 	kv.Key = nil
@@ -34,7 +38,7 @@ func AppendFound(b []byte, kv KeyValue) []byte {
 }
 
 // AppendGetResponse takes the next answer, and appends the RangeResponse for its key, without the header.
-// The code is Underpriced if the key was passed.
+// The code is Underpriced if the key was passed, or ResponseTooLarge if that was for its size.
 func AppendGetResponse(b []byte, answers *codec.Reader, key []byte, dictionaries packing.Set) ([]byte, shardapi.Code) {
 	const kvs, count = 2, 4
 	var kv KeyValue
@@ -44,6 +48,8 @@ func AppendGetResponse(b []byte, answers *codec.Reader, key []byte, dictionaries
 		return b, shardapi.OK
 	case field == passedField:
 		return b, shardapi.Underpriced
+	case field == largeField:
+		return b, shardapi.ResponseTooLarge
 	case field == foundField && kv.Parse(content) == nil:
 		kv.Key = key
 		if b, err := kv.AppendPlain(b, kvs, dictionaries); err == nil {
