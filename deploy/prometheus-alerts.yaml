@@ -51,6 +51,22 @@ groups:
           summary: "{{ $labels.instance }} is down, cut off, or not applying its shard's log"
           runbook: docs/monitoring.md#keyspaceprocessdown
 
+      - alert: KeyspaceNotHealing
+        expr: sum(keyspace_healing{phase="stuck"}) > 0 or sum(keyspace_catalog_leader) == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster cannot replace what fails
+          runbook: docs/monitoring.md#keyspacenothealing
+
+      - alert: KeyspaceEndpointsMoved
+        expr: max(keyspace_stand_in_routers) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: Routers have left the endpoints that clients were given
+          runbook: docs/monitoring.md#keyspaceendpointsmoved
+
       - alert: KeyspaceMachineSick
         expr: count by (peer_machine) (avg_over_time(keyspace_replica_finds_sick[1m]) > 0.5)
         for: 1m

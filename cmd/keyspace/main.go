@@ -62,6 +62,7 @@ func rootCommand() *cobra.Command {
 		applyCommand(), cancelCommand(),
 		moveReplicaCommand(),
 		drainCommand(),
+		healCommand(),
 		replaceMachineCommand(),
 		restartCommand(), finalizeCommand(),
 		importCommand(),

@@ -29,7 +29,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-// A yard is five `keyspace host` with TLS, each in a network namespace of its own, and recorded loads on them.
+// A yard is several `keyspace host` with TLS, each in a network namespace of its own, and recorded loads on them.
 type yard struct {
 	*harness.Cluster // only runs programs
 	t                *testing.T
@@ -46,20 +46,27 @@ type machine struct {
 	host                        *harness.Process
 }
 
-// newYard needs the test to have a network of its own: go test -exec 'unshare -rn'.
+// newYard has five machines that are alike.
 func newYard(t *testing.T, program, shards string) *yard {
+	return newYardOf(t, program, shards, make([]string, 5))
+}
+
+// newYardOf takes more settings for each machine. It needs the test to have a network of its own: go test -exec 'unshare -rn'.
+func newYardOf(t *testing.T, program, shards string, machines []string) *yard {
 	if links, err := net.Interfaces(); err != nil || len(links) > 1 || !*long {
 		t.Skip("runs with -long and -exec 'unshare -rn'")
 	}
 	y := &yard{t: t, dice: rand.New(rand.NewPCG(*seed, 5)), began: time.Now(), loads: map[string]*workload.Run{}}
 	y.sh("ip link set lo up; ip link add yard type bridge; ip addr add 10.9.0.100/24 dev yard; ip link set yard up")
-	t.Cleanup(func() { y.sh("ip link del yard; for i in 1 2 3 4 5; do ip link del port$i || true; done") })
+	t.Cleanup(func() {
+		y.sh("ip link del yard; for i in $(seq %d); do ip link del port$i || true; done", len(machines))
+	})
 	y.Cluster = harness.New(t, harness.Options{Config: "#"})
 	if program == "" {
 		program = y.Executable
 	}
 	text := fmt.Sprintf("tls: {dir: %s/certs}\nshards: %s\nmachines:\n", y.Dir, shards)
-	for i := 1; i <= 5; i++ {
+	for i := 1; i <= len(machines); i++ {
 		m := &machine{name: fmt.Sprint("m", i), address: fmt.Sprint("10.9.0.", i), dir: filepath.Join(y.Dir, fmt.Sprint("m", i))}
 		holder := exec.CommandContext(t.Context(), "sleep", "1d")
 		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
@@ -70,7 +77,7 @@ func newYard(t *testing.T, program, shards string) *yard {
 		y.in(m, "ip link set lo up; ip addr add %s/24 dev eth0; ip link set eth0 up", m.address)
 		y.install(m, program)
 		y.machines = append(y.machines, m)
-		text += fmt.Sprintf("  - {name: %s, address: %s, memory: 8GiB}\n", m.name, m.address)
+		text += fmt.Sprintf("  - {name: %s, address: %s, memory: 8GiB, %s}\n", m.name, m.address, machines[i-1])
 	}
 	y.must(os.WriteFile(y.ConfigFile, []byte(text), 0o600))
 	y.sh("%s plan %s; %[1]s certs --config %[2]s --out %s/certs", program, y.ConfigFile, y.Dir)

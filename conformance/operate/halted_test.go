@@ -48,8 +48,8 @@ func (h *haltedChange) halt() {
 
 func (h *haltedChange) resume() { h.hold.Close() }
 
-// order has the default shard's leader take a step, and returns the members that this leaves.
-func (f *fleet) order(action roster.Action, member uint64) (members []roster.Member) {
+// order has the default shard's leader take a step.
+func (f *fleet) order(action roster.Action, member uint64) {
 	f.t.Helper()
 	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
 	check(f.t, err)
@@ -61,10 +61,8 @@ func (f *fleet) order(action roster.Action, member uint64) (members []roster.Mem
 		if step.Expect = cmp.Or(step.Expect, report.Version); err == nil {
 			_ = client.Post(f.t.Context(), leader.AdminAddress, "/members", step, nil) // the next report tells
 		}
-		members = report.Members
 		return report.Version > step.Expect
 	})
-	return members
 }
 
 // addLearners adds members to the default shard. The controller lists them, but cannot promote them, since their ports are taken until the change has halted again.

@@ -56,7 +56,12 @@ func shippedQueries(t *testing.T) (queries []string) {
 // scrape returns the labels of every series that the cluster exports, as one text for each metric.
 func scrape(t *testing.T, c *harness.Cluster) map[string]string {
 	labels := map[string]string{}
-	for _, process := range harness.Processes(c.Status()) {
+	status := c.Status()
+	processes := harness.Processes(status)
+	for _, supervisor := range status.Catalog.Supervisors {
+		processes = append(processes, adminapi.ProcessStatus{Admin: supervisor.Admin})
+	}
+	for _, process := range processes {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+process.Admin+"/metrics", nil)
 		check(t, err)
 		response, err := http.DefaultClient.Do(request)

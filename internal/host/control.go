@@ -20,7 +20,9 @@ import (
 //	GET  /connections     who is connected to the routers here
 //	POST /backed-up       note the time of a backup
 func (l *Local) serveControl() error {
-	routes, home := http.NewServeMux(), l.dir
+	home := l.dir
+	routes, metrics := adminserver.CommonRoutes(l.certificates, home.lastBackup)
+	l.clerk.Register(metrics)
 	l.clerk.Serve(routes)
 	routes.Handle("GET /catalog", adminserver.Answer(l.showView))
 	routes.Handle("GET /catalog/report", adminserver.Answer(l.showReport))

@@ -58,7 +58,7 @@ func (l *Local) enlist(ctx context.Context, self topology.NewMachine) error {
 		}
 		if running := leader.State.Operation; running.Running() {
 			l.log.Info("this machine joins once another change has ended", "change", running.Command)
-		} else if _, err = record.Request(ctx, catalog.Request{Operation: adminapi.NewOperation(catalog.Apply, "host --join"), File: string(text)}); err == nil || refused == leader.State.Revision {
+		} else if _, err = record.Request(ctx, catalog.Request{Operation: adminapi.NewOperation(catalog.Apply, "host --join"), File: string(text), Healed: leader.State.Healing.Moves()}); err == nil || refused == leader.State.Revision {
 			return err
 		}
 		if refused = leader.State.Revision; !pause.For(ctx, enlistAgain) {

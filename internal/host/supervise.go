@@ -115,6 +115,7 @@ func (l *Local) supervise() error {
 	if !l.whole {
 		l.tasks.Go(func() { l.keepAsking(ctx, sittingOut) })
 		l.tasks.Go(func() { l.keepVouching(ctx) })
+		l.tasks.Go(func() { l.takeVitals(ctx) })
 	} else if l.config != "" {
 		l.tasks.Go(func() { l.followAdmissionRules(ctx) })
 	}

@@ -88,6 +88,20 @@ func (s *Status) Current() bool {
 	return s.Role != RoleRecovering || strings.HasPrefix(s.Waiting, waitsForPeers)
 }
 
+// readingLog is the Waiting of a replica that has just started.
+const readingLog = "reading the log"
+
+// Ailment says what is wrong with a replica that needs more than time to load or copy its data, or returns "".
+func (s *Status) Ailment() string {
+	switch {
+	case s.LogClosed && s.Waiting != readingLog:
+		return s.Waiting
+	case s.Role == RoleFollower && !s.Healthy:
+		return "it applies nothing"
+	}
+	return ""
+}
+
 func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")

@@ -134,7 +134,7 @@ func newProcess(o Options) (*process, error) {
 	}
 	self = cmp.Or(self.Shard.Member(o.Member), self)
 	p := &process{Options: o, self: self, started: time.Now()}
-	p.trouble.Store(new("reading the log"))
+	p.trouble.Store(new(readingLog))
 	class := self.Shard.Class
 	paced := disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class.Policy().Protected, Bulk: class.Policy().Floods, Provisioned: self.Machine.DiskRate, Operations: self.Machine.DiskIOPS}
 	if p.files, err = disk.ForReplica(paced); err != nil {

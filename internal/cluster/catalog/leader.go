@@ -35,6 +35,7 @@ type peer struct {
 
 	heard    time.Duration // or when it was first asked
 	down     bool          // its last message got no answer
+	missed   time.Duration // when the first of those was sent
 	stranger bool
 	revision uint64
 	token    uint64 // 0 until it has answered
@@ -135,6 +136,9 @@ func (n *Node) Hear(now time.Duration, m Message, r *Reply) {
 		return
 	}
 	p := c.peers[m.To]
+	if !p.down {
+		p.missed = m.sent
+	}
 	if p.inFlight, p.down, p.stranger = false, r == nil || r.Stranger, r != nil && r.Stranger; p.down {
 		return
 	}
@@ -194,6 +198,8 @@ type Contact struct {
 	Down     bool          // its last message got no answer
 	Stranger bool          // or one from a machine that has yet to join
 	Silence  time.Duration // since it last answered this leader
+	// Unanswered is the time since the first message that a machine which is Down has missed. It has been away for at least that.
+	Unanswered time.Duration
 }
 
 // Contacts has an entry for each machine that has been asked.
@@ -204,7 +210,11 @@ func (n *Node) Contacts(now time.Duration) map[string]Contact {
 	}
 	for _, name := range n.machines {
 		if p := n.campaign.peers[name]; p != nil {
-			contacts[name] = Contact{p.token, p.down, p.stranger, now - p.heard}
+			contact := Contact{Token: p.token, Down: p.down, Stranger: p.stranger, Silence: now - p.heard}
+			if p.down {
+				contact.Unanswered = now - p.missed
+			}
+			contacts[name] = contact
 		}
 	}
 	return contacts

@@ -33,7 +33,8 @@ type State struct {
 	// Renumbered machines have a new address. The box at the old one may still run, so their replicas wait until every peer knows.
 	Renumbered []string `json:"renumbered,omitempty"`
 
-	Caps quota.Ledger `json:"caps,omitempty"`
+	Caps    quota.Ledger `json:"caps,omitempty"`
+	Healing Healing      `json:"healing,omitzero"`
 
 	Operation Operation `json:"operation,omitzero"` // the one that runs, or else the last
 }
@@ -70,6 +71,7 @@ func (s *State) Seats() (machines []string) {
 func (s *State) Next() *State {
 	next := *s
 	next.Revision++
+	next.Healing = s.Healing.clone()
 	return &next
 }
 
@@ -115,12 +117,16 @@ type Request struct {
 	// File is an Apply's target, or the next step of a split that has a Hold. Its generation must be
 	// the catalog's, and is raised by one if anything changes. Its members are ignored.
 	File string `json:"file,omitempty"`
+	// Healed is how many of healing's moves an Apply's File has taken in. It is refused if there have been others.
+	Healed int `json:"healed,omitempty"`
 	// Rules replace the catalog's with no operation. Only `keyspace up` asks that.
 	Rules *access.Config `json:"-"`
 	// End ends the operation, if it still runs. Moves that have begun go on.
 	End bool `json:"end,omitempty"`
 	// Cap is set or lifted. A request that has one is no operation, and waits for none.
 	Cap *quota.Cap `json:"cap,omitempty"`
+	// Brake is likewise set or released.
+	Brake *Brake `json:"brake,omitempty"`
 }
 
 // Progress is what the leader has seen of the operation. A new leader begins it anew.

@@ -1,7 +1,8 @@
 // Package controller decides what the catalog's leader does next.
 //
-// Decide is a function of the catalog, the machines' reports and the time. It keeps no memory, so a new
-// leader goes on where the last one died. What it wants is committed before anybody acts on it: a
+// Decide is a function of the catalog, the machines' reports and the time. All that it keeps apart from the catalog
+// is how long it has seen each failure, so a new leader goes on where the last one died, and only waits again.
+// What it wants is committed before anybody acts on it: a
 // restart by the catalog's own step, and a move by the placement. Groups refuse an order that is late or repeated.
 // The package has no clock and does no I/O.
 package controller
@@ -28,6 +29,13 @@ type World struct {
 	Machines     map[string]Report        // the last of each that has been asked
 	Groups       map[string]roster.Report // of those that the last decision asked for. One with no leader has the zero Report
 	Abandoned    bool                     // the command that has a Hold is no longer connected
+
+	Now     time.Time
+	Memory  Memory                  // what the last decision Noted
+	Vitals  map[string]Vitals       // the last of each machine
+	Routers map[string]RouterReport // by admin address, of some that the last decision asked for
+	// CheckRoom refuses a target that gives a machine more than it has the memory for.
+	CheckRoom func(from, target *topology.Cluster, machine string) error
 }
 
 // A Report is a supervisor's account of its machine.
@@ -57,6 +65,10 @@ type Decision struct {
 	Orders []Order
 
 	AskMachines, AskGroups []string
+	AskRouters             []*topology.Router
+
+	Noted     Memory
+	Diagnosis catalog.Diagnosis
 
 	Waiting string
 	Blocked bool // see catalog.Progress
@@ -82,11 +94,14 @@ type round struct {
 
 // Decide returns what to do now.
 func Decide(w World) Decision {
-	r := &round{World: w}
-	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.operate} {
+	r := &round{w, Decision{Noted: Memory{}}}
+	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate} {
 		if part(); r.Next != nil {
-			return Decision{Next: r.Next, Step: r.Step}
+			return Decision{Next: r.Next, Step: r.Step, Noted: w.Memory}
 		}
+	}
+	if r.Blocked && r.Diagnosis.Phase == catalog.Moving && r.lasted(condition{kind: "blocked"}) > comebackTime {
+		r.note(catalog.Stuck, "%s", r.Waiting)
 	}
 	return r.Decision
 }
@@ -97,6 +112,10 @@ func (r *round) edit() *catalog.State {
 		r.Next = r.State.Next()
 	}
 	return r.Next
+}
+
+func (r *round) answers(machine string) bool {
+	return r.Contacts[machine].Token != 0 && !r.Contacts[machine].Down
 }
 
 func (r *round) wait(format string, args ...any) {
@@ -124,14 +143,14 @@ func (r *round) operate() {
 	case !op.Running() && len(r.State.Moving)+len(r.State.Departing) == 0:
 	case !r.allHaveFile():
 	case !op.Running():
-		if r.move() && r.tidy() {
+		if r.move(false) && r.tidy() {
 			r.dropDeparting()
 		}
 	case op.Kind == catalog.Restart:
-		if r.restart() {
+		if r.move(false); r.Next == nil && r.restart() { // it may be waiting for a replica that healing replaces
 			r.end("")
 		}
-	case (op.Restarting.ID != "" || r.move()) && r.restart() && r.tidy():
+	case r.move(op.Restarting.ID == "") && r.restart() && r.tidy():
 		r.end("")
 		r.dropDeparting()
 	}
@@ -141,7 +160,8 @@ func (r *round) operate() {
 func (r *round) allHaveFile() (all bool) {
 	all = true
 	for _, m := range r.File.Machines {
-		if r.Machines[m.Name].Revision < r.State.FileRevision {
+		away := r.Contacts[m.Name].Down && !r.State.Operation.Running() // an operator may have started it a moment before the command
+		if r.Machines[m.Name].Revision < r.State.FileRevision && !away {
 			r.AskMachines, all = append(r.AskMachines, m.Name), false
 			r.wait("%s is taking the change", m.Name)
 		}
@@ -166,6 +186,13 @@ func (r *round) group(name string) (report roster.Report, fresh bool) {
 	return report, fresh
 }
 
+// router returns what is known of a router, and asks for it again.
+func (r *round) router(router *topology.Router) (report RouterReport, known bool) {
+	r.AskRouters = append(r.AskRouters, router)
+	report, known = r.Routers[router.AdminAddress]
+	return report, known
+}
+
 // setFile makes a file that of a new revision.
 func setFile(next *catalog.State, file *topology.Cluster) error {
 	text, err := file.Encode()
@@ -183,16 +210,26 @@ func setFile(next *catalog.State, file *topology.Cluster) error {
 
 // changeFile takes the result of an edit of the file. One that fails holds the operation up, until the operator wants something else.
 func (r *round) changeFile(file *topology.Cluster, err error) (changed bool) {
+	if err = r.takeFile(file, err); err != nil {
+		r.block("a step on the way is not possible: %v", err)
+	}
+	return err == nil
+}
+
+func (r *round) takeFile(file *topology.Cluster, err error) error {
 	next := cmp.Or(r.Next, r.State.Next())
 	if err == nil {
 		err = setFile(next, file)
 	}
-	if err != nil {
-		r.block("a step on the way is not possible: %v", err)
-		return false
+	if err == nil {
+		r.Next, r.File = next, file
 	}
-	r.Next, r.File = next, file
-	return true
+	return err
+}
+
+// byRank returns groups with the most important first.
+func byRank(groups []*topology.Shard) []*topology.Shard {
+	return slices.SortedStableFunc(slices.Values(groups), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) })
 }
 
 func byImportance(a, b topology.Class) int { return cmp.Compare(a.Policy().Rank, b.Policy().Rank) }

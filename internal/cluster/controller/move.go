@@ -8,25 +8,29 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-// copiesPerMachine bounds the members that copy their data to one machine at a time.
-const copiesPerMachine = 2
+// These bound the members that copy their data at a time: to one machine, and in all.
+const (
+	copiesPerMachine = 2
+	leastCopies      = 8
+	machinesPerCopy  = 4
+)
 
 // move takes each group a step towards its placement, the most important first, and reports whether all are there.
 // A group's log takes each step first, and the file then lists what the log has.
-func (r *round) move() (done bool) {
-	groups := slices.SortedStableFunc(slices.Values(r.File.Shards), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) })
+// With all, it also asks the groups that are not moving. One may have obeyed a late order, for a move that was called off.
+func (r *round) move(all bool) (done bool) {
 	m := mover{round: r, copying: map[string]int{}}
 	for _, report := range r.Groups {
 		for _, id := range report.In(roster.Learner) {
 			m.copying[report.Member(id).Machine]++
+			m.copies += count(r.answers(report.Member(id).Machine))
 		}
 	}
 	done = true
 	var arrived []string
-	for _, group := range groups {
-		// An apply asks the others too. One may have obeyed a late order, for a move that was called off.
+	for _, group := range byRank(r.File.Shards) {
 		moving := slices.Contains(r.State.Moving, group.Name)
-		if !moving && !r.State.Operation.Running() {
+		if !moving && !all {
 			continue
 		}
 		if report, fresh := r.group(group.Name); !fresh || !m.step(group, report) {
@@ -47,6 +51,7 @@ func (r *round) move() (done bool) {
 type mover struct {
 	*round
 	copying  map[string]int // learners, by machine
+	copies   int            // those on machines that answer
 	obstacle string         // of the most important group that is stuck. It counts once no other advances
 }
 
@@ -77,6 +82,7 @@ func (m *mover) step(group *topology.Shard, report roster.Report) (done bool) {
 	case roster.Add:
 		if m.mayAdd(group, next.Member.Machine) {
 			m.copying[next.Member.Machine]++
+			m.copies++
 			m.Orders = append(m.Orders, Order{leader, next, adding(group, next.Member, report.Members)})
 		}
 	default:
@@ -106,7 +112,8 @@ func (m *mover) mayAdd(group *topology.Shard, to string) bool {
 		m.stuck("%s is its shard's only copy, and the supervisor of %s does not answer: start `keyspace host` there", lone.ID, lone.Machine.Name)
 		return false
 	}
-	return m.copying[to] < copiesPerMachine
+	// A critical shard is small, and does not queue behind a flood's copy.
+	return group.Class.Policy().Protected || m.copying[to] < copiesPerMachine && m.copies < max(leastCopies, len(m.File.Machines)/machinesPerCopy)
 }
 
 // lists reports whether the file has a group's members. If not, the next revision does.

@@ -22,6 +22,8 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		caps, err := state.Caps.With(now, *request.Cap)
 		next.Caps = caps
 		return next, err
+	case request.Brake != nil:
+		return next, setBrake(&next.Healing, file, *request.Brake, now)
 	case request.Rules != nil && request.Rules.Equal(file.Admission):
 		return nil, nil
 	case request.Rules != nil:
@@ -41,6 +43,8 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return withRequestedFile(next, file, request.File, nil)
 	case running.Running() && (running.Kind == catalog.Hold || asked.Kind != catalog.Apply && asked.Kind != running.Kind):
 		return nil, fmt.Errorf("%w: %s", ErrBusy, running.Command)
+	case asked.Kind == catalog.Apply && request.File != "" && request.Healed != state.Healing.Moves():
+		return nil, errors.New("healing has just moved a process, and this change could undo that: run the command again")
 	}
 	next.Operation = catalog.Operation{ID: asked.ID, Kind: asked.Kind, Command: asked.Command, All: asked.All, Begun: next.Revision}
 	return withRequestedFile(next, file, request.File, next)
@@ -59,7 +63,7 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 	var departing []string
 	if err == nil {
 		departing = absentFrom(target, first.MachineNames())
-		if from.SameLayout(first) && slices.Equal(departing, next.Departing) {
+		if from.SameLayout(first) && slices.Equal(departing, next.Departing) && next.Healing.Moves() == 0 {
 			return otherwise, nil
 		}
 	}
@@ -74,6 +78,7 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 	}
 	next.Departing, next.Removed = departing, absentFrom(first, next.Removed)
 	followMachines(next, from, first)
+	followOperator(&next.Healing, from, first)
 	return next, setFile(next, first.WithGeneration(from.Generation+1))
 }
 

@@ -85,7 +85,10 @@ func (r *round) isBack(last catalog.Restarting) bool {
 // restartReplica leaves the leader to the end, so that leadership moves once.
 func (r *round) restartReplica(group *topology.Shard, due []*topology.Replica) {
 	report, fresh := r.group(group.Name)
-	if !fresh {
+	if slices.Contains(r.State.Moving, group.Name) {
+		r.wait("a replica of %s is moving", group.Name)
+		return
+	} else if !fresh {
 		return
 	}
 	next := slices.MinFunc(due, func(a, b *topology.Replica) int {

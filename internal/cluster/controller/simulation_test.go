@@ -12,10 +12,10 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-var seeds = flag.Uint64("seeds", 60, "how many seeds each simulation runs")
+var seeds = flag.Uint64("seeds", 60, "how many seeds the first storm runs. Healing's tests run a quarter as many")
 
-func eachSeed(t *testing.T, run func(t *testing.T, seed uint64)) {
-	for seed := range *seeds {
+func eachSeed(t *testing.T, seeds uint64, run func(t *testing.T, seed uint64)) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, seed)
@@ -105,29 +105,34 @@ func (w *world) operate() {
 }
 
 func TestNoRevisionIsCommittedTwiceAndEveryOperationEnds(t *testing.T) {
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		s := storm{world: newWorld(t, seed, []string{layout(4, "[default]"), layout(7, "[leases, pods]")}[seed%2])}
-		s.loss = 0.05
-		s.onCommit = func(by *machine) { // which alone knows of the commit
-			if s.chance(0.2) {
-				by.side = 2
-				s.crash(s.machine(s.latest.Voters[s.rand.IntN(len(s.latest.Voters))].Machine))
-			} else if s.chance(0.1) {
-				s.crash(by)
-			}
-		}
-		for range 30 {
-			s.strike()
-			for range 3 {
-				s.run(s.upTo(3 * time.Second))
-				s.operate()
-			}
-		}
-		s.loss, s.onCommit = 0, nil
-		s.heal()
-		s.run(10 * time.Second)
-		s.awaitSettled(5 * time.Minute)
+	eachSeed(t, *seeds, func(t *testing.T, seed uint64) {
+		newWorld(t, seed, []string{layout(4, "[default]"), layout(7, "[leases, pods]")}[seed%2]).weather()
 	})
+}
+
+// weather runs a storm of faults and commands, and requires the cluster to settle after it.
+func (w *world) weather() {
+	s := storm{world: w}
+	s.loss = 0.05
+	s.onCommit = func(by *machine) { // which alone knows of the commit
+		if s.chance(0.2) {
+			by.side = 2
+			s.crash(s.machine(s.latest.Voters[s.rand.IntN(len(s.latest.Voters))].Machine))
+		} else if s.chance(0.1) {
+			s.crash(by)
+		}
+	}
+	for range 30 {
+		s.strike()
+		for range 3 {
+			s.run(s.upTo(3 * time.Second))
+			s.operate()
+		}
+	}
+	s.loss, s.onCommit = 0, nil
+	s.heal()
+	s.run(10 * time.Second)
+	s.awaitSettled(5 * time.Minute)
 }
 
 // Each run kills the leader at one commit, and the last is the first in which the operation has no such commit.

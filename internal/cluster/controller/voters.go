@@ -84,17 +84,16 @@ func count(b bool) int {
 
 // seat keeps the voters on sound machines, each with the token that its disk has now.
 func (r *round) seat() {
-	answers := func(name string) bool { return r.Contacts[name].Token != 0 && !r.Contacts[name].Down }
 	voters := chooseVoters(r.File, func(name string) (candidate, bool) {
 		seat, has := r.State.Voter(name)
-		if answers(name) {
+		if r.answers(name) {
 			seat = catalog.Voter{Machine: name, Token: r.Contacts[name].Token}
 		}
-		return candidate{Voter: seat, silent: r.Contacts[name].Silence > unseatAfter, newcomer: !has}, has || answers(name)
+		return candidate{Voter: seat, silent: r.Contacts[name].Silence > unseatAfter, newcomer: !has}, has || r.answers(name)
 	})
 	answering := 0
 	for _, v := range voters {
-		answering += count(answers(v.Machine))
+		answering += count(r.answers(v.Machine))
 	}
 	// A lone voter needs no token. Were it an old copy, to seat it would commit a revision that the true catalog has too.
 	alone := len(voters) == 1 && len(r.State.Voters) == 1 && voters[0].Machine == r.State.Voters[0].Machine

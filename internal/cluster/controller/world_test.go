@@ -30,7 +30,8 @@ type world struct {
 	latest    *catalog.State
 	files     map[string]*topology.Cluster
 	onCommit  func(by *machine)
-	adds      int
+	added     []string // the group of each new member
+	diagnosis catalog.Diagnosis
 }
 
 type event struct {
@@ -46,9 +47,11 @@ type machine struct {
 	disk   catalog.Disk
 	copies []catalog.Disk
 
-	processes map[string]*process
-	view      controller.World
-	since     time.Duration
+	badDisk, full bool // its replicas store nothing; it has no memory to spare
+	hasClients    bool
+	processes     map[string]*process
+	view          controller.World
+	since         time.Duration
 }
 
 type process struct {
@@ -217,10 +220,7 @@ func (m *machine) send(node *catalog.Node, message catalog.Message) {
 
 func (m *machine) runProcesses(state *catalog.State) {
 	running := map[string]*process{}
-	for _, p := range m.parse(state.File).Processes() {
-		if p.Machine.Name != m.name {
-			continue
-		}
+	for _, p := range m.parse(state.File).ProcessesAt(m.name) {
 		old, due := m.processes[p.ID], state.Operation.Restarting
 		if old == nil || old.member != p.Member || due.ID == p.ID && due.Machine == m.name && old.revision < due.Revision {
 			old = &process{p.Member, state.Revision, m.now}
@@ -246,9 +246,16 @@ func (m *machine) control() {
 		v.State, v.File, v.Groups, m.since = state, m.parse(state.File), nil, m.now
 	}
 	v.Age, v.Contacts = m.now-m.since, node.Contacts(m.now)
+	v.Now, v.Vitals, v.CheckRoom = m.clock(), m.vitals(), m.checkRoom
 	d := controller.Decide(*v)
-	if d.Next != nil {
+	if v.Memory = d.Noted; d.Next != nil {
 		node.Propose(d.Next)
+	} else {
+		m.diagnosis, v.Routers = d.Diagnosis, map[string]controller.RouterReport{}
+	}
+	for _, r := range d.AskRouters {
+		home := m.machine(r.Machine.Name)
+		v.Routers[r.AdminAddress] = controller.RouterReport{Up: m.side == home.side && home.processes[r.ID] != nil, HasClients: home.hasClients}
 	}
 	for _, order := range d.Orders {
 		m.after(m.delay(), func() { m.obey(order) })
@@ -260,6 +267,30 @@ func (m *machine) control() {
 	for _, name := range d.AskMachines {
 		v.Machines[name] = m.reportOf(m.machine(name))
 	}
+}
+
+func (w *world) clock() time.Time { return time.Unix(0, 0).Add(w.now) }
+
+func (w *world) vitals() map[string]controller.Vitals {
+	all := map[string]controller.Vitals{}
+	for _, m := range w.machines {
+		if m.badDisk {
+			all[m.name] = controller.Vitals{Ailing: map[string]string{}}
+			for id, p := range m.processes {
+				if p.member != 0 {
+					all[m.name].Ailing[id] = "no space left on device"
+				}
+			}
+		}
+	}
+	return all
+}
+
+func (w *world) checkRoom(_, _ *topology.Cluster, name string) error {
+	if w.machine(name).full {
+		return fmt.Errorf("%s is full", name)
+	}
+	return nil
 }
 
 func (m *machine) reportOf(other *machine) controller.Report {
@@ -279,7 +310,7 @@ func (m *machine) reportOfGroup(name string) roster.Report {
 	g, health := m.groups[name], map[uint64]roster.Health{}
 	for _, member := range g.Members {
 		home := m.machine(member.Machine)
-		if p := home.processes[fmt.Sprint(name, "-", roster.Seat(member.ID))]; m.reaches(home) && p != nil && p.member == member.ID && m.now-p.began > loadTime {
+		if p := home.processes[fmt.Sprint(name, "-", roster.Seat(member.ID))]; m.side == home.side && !home.badDisk && p != nil && p.member == member.ID && m.now-p.began > loadTime {
 			health[member.ID] = roster.Well
 		}
 	}
@@ -304,7 +335,7 @@ func (m *machine) obey(order controller.Order) {
 	case roster.HandOver:
 		g.leader = order.Step.Member.ID
 	case roster.Add:
-		m.adds++
+		m.added = append(m.added, name)
 	default:
 	}
 }
@@ -316,7 +347,7 @@ func (w *world) request(request catalog.Request) (proposed bool) {
 		return false
 	}
 	state := leader.node.State()
-	next, err := controller.Grant(state, w.parse(state.File), request, time.Unix(0, 0).Add(w.now))
+	next, err := controller.Grant(state, w.parse(state.File), request, w.clock())
 	if next == nil || err != nil {
 		return false
 	}
@@ -331,7 +362,7 @@ func (w *world) operation(kind catalog.Kind) catalog.Operation {
 
 func (w *world) apply(edit topology.Edit) bool {
 	text, err := topology.Plan([]byte(w.latest.File), edit)
-	return err == nil && w.request(catalog.Request{Operation: w.operation(catalog.Apply), File: string(text)})
+	return err == nil && w.request(catalog.Request{Operation: w.operation(catalog.Apply), File: string(text), Healed: w.latest.Healing.Moves()})
 }
 
 // unsettled says what is left to do, or returns "".

@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	loopback        = "127.0.0.1"
-	defaultProgress = 5 * time.Second
-	maxPort         = 65535
+	loopback         = "127.0.0.1"
+	defaultProgress  = 5 * time.Second
+	defaultHealAfter = 5 * time.Minute
+	longestHealAfter = 365 * 24 * time.Hour
+	maxPort          = 65535
 
 	runsReplicas = "replicas"
 	runsRouters  = "routers"
@@ -62,6 +64,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		EtcdPrefix:            strings.TrimSuffix(cmp.Or(s.EtcdPrefix, DefaultEtcdPrefix), "/") + "/",
 		MaxRequestBytes:       cmp.Or(int(s.MaxRequest), etcdwire.DefaultRequestBytes),
 		DisksNeverRolledBack:  s.DisksNeverRolledBack,
+		HealAfter:             cmp.Or(s.HealAfter, defaultHealAfter),
 		shards:                map[string]*Shard{},
 		replicas:              map[string]*Replica{},
 		routers:               map[string]*Router{},
@@ -84,6 +87,8 @@ func (b *builder) checkSettings() error {
 		return b.errorf(path{"id"}, "the id %q may hold only letters, digits, dots, dashes and underscores", c.ID)
 	case c.WatchProgressInterval < 10*time.Millisecond:
 		return b.errorf(path{"watch_progress_interval"}, "the watch progress interval %v is below 10ms", c.WatchProgressInterval)
+	case c.HealAfter < 0 || c.HealAfter > longestHealAfter || b.HealAfter == 0 && b.has(path{"heal_after"}):
+		return b.errorf(path{"heal_after"}, "heal_after must be more than zero, and at most a year: `keyspace heal off` stops healing")
 	case c.MaxRequestBytes > etcdwire.MaxRequestBytes:
 		return b.errorf(path{"max_request"}, "max_request is above %dMiB", etcdwire.MaxRequestBytes>>20)
 	}

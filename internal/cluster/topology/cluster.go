@@ -59,6 +59,8 @@ type Cluster struct {
 	// `keyspace vouch`. It is off because one such start could then lose acknowledged writes without a sign. Turn it on
 	// for local disks that nobody snapshots or clones. See journal/vouching-for-a-whole-site.md.
 	DisksNeverRolledBack bool
+	// HealAfter is how long a machine may be silent, or a replica out of service, before it is replaced.
+	HealAfter time.Duration
 
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out

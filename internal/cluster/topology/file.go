@@ -31,6 +31,7 @@ type file struct {
 	EtcdPrefix            string            `yaml:"etcd_prefix,omitempty"`
 	MaxRequest            size              `yaml:"max_request,omitempty"`
 	DisksNeverRolledBack  bool              `yaml:"disks_never_rolled_back,omitempty"`
+	HealAfter             time.Duration     `yaml:"heal_after,omitempty"`
 	TLS                   *trust.Config     `yaml:"tls,omitempty"`
 	Admission             access.Config     `yaml:"admission,omitempty"`
 	ID                    string            `yaml:"id,omitempty"`

@@ -40,6 +40,16 @@ func (c *Cluster) SpreadStripesTo(takes func(*Machine) bool) []Edit {
 	}}
 }
 
+// SpreadingStripesTo is SpreadStripesTo, for the file as earlier edits leave it.
+func SpreadingStripesTo(takes func(*Machine) bool) Edit {
+	return func(top *yaml.Node, c *Cluster) (err error) {
+		for _, edit := range c.SpreadStripesTo(takes) {
+			err = cmp.Or(err, edit(top, c))
+		}
+		return err
+	}
+}
+
 // A stripeSpread evens out the replicas of one shard's stripes, and among them the first ones, which lead.
 type stripeSpread struct {
 	stripes          []*Shard

@@ -21,6 +21,7 @@ type ApplyOptions struct {
 	DryRun    bool   // only say what would change, and whether that would be refused
 	Force     bool   // go on although budgets do not fit or clients would be cut off
 	OnlyMoves bool   // the command is one that moves processes, and is not asked to apply rules
+	Healed    Healed // what the target has taken in
 }
 
 // A Stamp saves the target in the operator's file, with notes on the cluster that it was written for.
@@ -51,19 +52,20 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return nil
 	}
 	denying := s.isDenying(target, o)
-	if err := s.carryOut(ctx, target, adminapi.NewOperation(catalog.Apply, o.Command), stamp); err != nil {
+	if err := s.carryOut(ctx, target, o, stamp); err != nil {
 		return err
 	}
 	s.conclude(before)
 	return s.checkEnforced(ctx, before, denying)
 }
 
-func (s *session) carryOut(ctx context.Context, target *topology.Cluster, operation catalog.Operation, stamp Stamp) error {
+func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o ApplyOptions, stamp Stamp) error {
+	operation := adminapi.NewOperation(catalog.Apply, o.Command)
 	text, err := target.WithGeneration(s.cluster.Generation).Encode()
 	if err != nil {
 		return err
 	}
-	state, err := s.catalog.Request(ctx, catalog.Request{Operation: operation, File: string(text)})
+	state, err := s.catalog.Request(ctx, catalog.Request{Operation: operation, File: string(text), Healed: o.Healed.record.Moves()})
 	if err != nil {
 		return err
 	}

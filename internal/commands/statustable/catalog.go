@@ -29,6 +29,9 @@ func writeCatalog(w io.Writer, c *adminapi.CatalogStatus, all bool) {
 	if len(c.Silent) > 0 {
 		say("Supervisors that do not answer: %s", adminapi.Abridge(c.Silent, all))
 	}
+	for _, note := range c.Healing.Notes {
+		say("Healing: %s", note)
+	}
 	if c.Problem != "" {
 		say("%s", strings.ToUpper(c.Problem[:1])+c.Problem[1:])
 	}

@@ -24,6 +24,15 @@ type CatalogStatus struct {
 	Silent    []string         `json:"silent,omitempty"`
 	Operation *OperationStatus `json:"operation,omitempty"` // the one that runs, or the last if it failed
 	Problem   string           `json:"problem,omitempty"`
+	// Healing is known only while there is a leader.
+	Healing     catalog.Diagnosis  `json:"healing,omitzero"`
+	Supervisors []SupervisorStatus `json:"supervisors"`
+}
+
+// SupervisorStatus says where a machine's supervisor serves its metrics.
+type SupervisorStatus struct {
+	ID    string `json:"id"` // the machine's name
+	Admin string `json:"admin"`
 }
 
 func (s *CatalogStatus) ready() bool { return s == nil || s.Leader != "" && len(s.Unproven) == 0 }
@@ -43,7 +52,10 @@ func (s survey) describe(own, file *topology.Cluster, stores map[string]Supervis
 	if best.IsNew() || errors.Is(trouble, ErrOldSupervisors) {
 		return nil
 	}
-	status := &CatalogStatus{Voters: slices.Sorted(slices.Values(best.State.Seats())), Revision: best.State.Revision, Generation: file.Generation}
+	status := &CatalogStatus{Voters: slices.Sorted(slices.Values(best.State.Seats())), Revision: best.State.Revision, Generation: file.Generation, Healing: best.Healing}
+	for _, m := range file.Machines {
+		status.Supervisors = append(status.Supervisors, SupervisorStatus{m.Name, m.AdminAddress})
+	}
 	if trouble != nil {
 		status.Problem = trouble.Error()
 	} else if status.Leader = best.Machine; own.Generation < file.Generation {

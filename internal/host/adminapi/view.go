@@ -22,9 +22,10 @@ type View struct {
 	LeaderAddress string `json:"leader_address,omitempty"`
 
 	// Only the leader has these. Silent are the machines that do not answer it.
-	Leads    bool             `json:"leads,omitempty"`
-	Progress catalog.Progress `json:"progress,omitzero"`
-	Silent   []string         `json:"silent,omitempty"`
+	Leads    bool              `json:"leads,omitempty"`
+	Progress catalog.Progress  `json:"progress,omitzero"`
+	Healing  catalog.Diagnosis `json:"healing,omitzero"`
+	Silent   []string          `json:"silent,omitempty"`
 
 	Machine     string     `json:"machine"`
 	Build       build.Info `json:"build"`

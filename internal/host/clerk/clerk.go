@@ -61,6 +61,9 @@ type Clerk struct {
 	stirred       chan struct{}     // closed and replaced when it may have become ready to propose
 	ready         bool              // as last seen
 	certificates  map[string]string // by machine, as their replies say
+	ownVitals     Vitals
+	charts        charts
+	diagnosis     catalog.Diagnosis
 	progress      catalog.Progress
 	reign         uint64 // the term in which it began its Progress
 	leaderAddress string
@@ -69,7 +72,7 @@ type Clerk struct {
 
 // New returns the clerk of what a store holds.
 func New(store *Store, o Options) (*Clerk, error) {
-	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}}
+	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}, charts: charts{}}
 	c.node = catalog.NewNode(store.opened, store.proven, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	c.copy = newCopy(&catalog.State{}, nil)
 	return c, c.refreshLocked()
@@ -90,6 +93,7 @@ func (c *Clerk) Run(ctx context.Context) {
 func (c *Clerk) Serve(routes *http.ServeMux) {
 	routes.Handle("POST /catalog/message", adminserver.Answer(c.serveMessage))
 	routes.Handle("POST /catalog/request", adminserver.Answer(c.serveRequest))
+	routes.Handle("GET /catalog/router", adminserver.Answer(c.serveProbe))
 	routes.HandleFunc("POST /catalog/hold", c.serveHold)
 	routes.Handle("POST /catalog/vouch", adminserver.Answer(func(*http.Request) (any, error) { return nil, c.Vouch() }))
 	routes.Handle("POST /catalog/recover", adminserver.Answer(func(*http.Request) (any, error) { return nil, c.Recover() }))
@@ -217,7 +221,7 @@ func (c *Clerk) View() adminapi.View {
 	case v.State.Revision == 0:
 		v.Leader, v.Leads = "", false
 	case v.Leads:
-		v.LeaderAddress, v.Progress, v.Term = c.Address, c.progress, c.reign
+		v.LeaderAddress, v.Progress, v.Healing, v.Term = c.Address, c.progress, c.diagnosis, c.reign
 		contacts := c.node.Contacts(now)
 		for _, m := range c.copy.Cluster.Machines {
 			if contacts[m.Name].Down {

@@ -32,7 +32,7 @@ func (c *Clerk) control(ctx context.Context) {
 		stirred := c.stirred
 		c.mu.Unlock()
 		c.holds.reprieve()
-		(&reign{Clerk: c}).run(ctx)
+		(&reign{Clerk: c, probes: map[string]*probe{}}).run(ctx)
 		select {
 		case <-stirred:
 		case <-ctx.Done():
@@ -43,11 +43,14 @@ func (c *Clerk) control(ctx context.Context) {
 // A reign is what the controller has seen since its machine began to lead.
 type reign struct {
 	*Clerk
-	world controller.World
-	since time.Time // of the revision
+	world  controller.World
+	since  time.Time         // of the revision
+	probes map[string]*probe // by the router's admin address
 }
 
 func (r *reign) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	r.world.Machines = map[string]controller.Report{}
 	for rest := time.Duration(0); ; {
 		latest, err := r.awaitTurn(ctx)
@@ -59,7 +62,12 @@ func (r *reign) run(ctx context.Context) {
 			rest = 0
 		}
 		d := controller.Decide(r.observe())
-		r.note(func(p *catalog.Progress) { p.Waiting, p.Blocked = d.Waiting, d.Blocked })
+		r.world.Memory = d.Noted
+		r.note(func(p *catalog.Progress) {
+			if p.Waiting, p.Blocked = d.Waiting, d.Blocked; d.Next == nil {
+				r.diagnosis = d.Diagnosis
+			}
+		})
 		if d.Next != nil {
 			if r.commit(ctx, latest, d.Next) {
 				r.say(d.Step)
@@ -98,7 +106,12 @@ func (r *reign) begin(latest Copy) {
 func (r *reign) observe() controller.World {
 	r.mu.Lock()
 	r.world.Contacts, r.world.Certificates = r.node.Contacts(time.Since(r.began)), maps.Clone(r.certificates)
+	charts := maps.Clone(r.charts)
 	r.mu.Unlock()
+	r.world.Now, r.world.CheckRoom, r.world.Vitals = time.Now(), charts.checkRoom, map[string]controller.Vitals{}
+	for machine, v := range charts {
+		r.world.Vitals[machine] = v.Vitals
+	}
 	r.world.Age, r.world.Abandoned = time.Since(r.since), r.holds.note(r.world.State.Operation.ID, 0)
 	return r.world
 }
@@ -162,6 +175,7 @@ func (r *reign) ask(ctx context.Context, d controller.Decision) {
 		})
 	}
 	asking.Wait()
+	r.probeRouters(ctx, d.AskRouters)
 }
 
 func (r *reign) reportOf(ctx context.Context, machine string) (report controller.Report) {

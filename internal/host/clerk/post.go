@@ -24,6 +24,7 @@ type envelope struct {
 type receipt struct {
 	catalog.Reply
 	Certificate string `json:"certificate,omitempty"`
+	Vitals      Vitals `json:"vitals,omitzero"`
 }
 
 // addressesOf returns where a machine's supervisor may be: by a file of the catalog's, and by the machine's own.
@@ -45,7 +46,7 @@ func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
 			return
 		}
 		if c.node.Hear(now, m, &answer.Reply); !answer.Stranger {
-			c.certificates[m.To] = answer.Certificate
+			c.certificates[m.To], c.charts[m.To] = answer.Certificate, answer.Vitals
 		}
 	})
 }
@@ -77,6 +78,7 @@ func (c *Clerk) serveMessage(r *http.Request) (any, error) {
 
 func (c *Clerk) receive(e envelope) (answer receipt, err error) {
 	c.do(func(now time.Duration) {
+		answer.Vitals = c.ownVitals
 		if answer.Reply = c.node.Answer(now, e.Message); c.node.Leader(now) == e.From && !answer.Stranger {
 			c.leaderAddress = e.Address
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
@@ -68,6 +69,26 @@ func (sizes Sizes) CheckFit(c *topology.Cluster, machine *topology.Machine) erro
 			strings.Join(slices.Compact(names), ", "), humanize.IBytes(uint64(set)), machine.Name, humanize.IBytes(uint64(size.MemoryBytes)), humanize.IBytes(uint64(room)))
 	}
 	return nil
+}
+
+// CheckRoom refuses a change that adds a process to a machine, if a group there would then refuse writes. One that floods
+// may do so already, and must only be able to keep what it holds. used has each group's bytes.
+func (sizes Sizes) CheckRoom(before, after *topology.Cluster, machine string, used map[string]int64) error {
+	beside := neighbours(after, after.Machine(machine))
+	if len(beside) <= len(neighbours(before, before.Machine(machine))) { // it comes from the same computer
+		return nil
+	}
+	for _, p := range beside {
+		if p.Kind == topology.RouterKind {
+			continue
+		}
+		budget, holds := sizes.Budget(after, p.Shard), used[p.Shard.Name]
+		tight := holds > budget || !p.Class.Policy().Floods && quota.NewBudget(budget, false).InReserve(holds)
+		if tight && budget < sizes.Budget(before, before.Shard(p.Shard.Name)) {
+			return fmt.Errorf("%s holds %s, and %s would leave it a budget of %s", p.Shard.Name, humanize.IBytes(uint64(holds)), machine, humanize.IBytes(uint64(budget)))
+		}
+	}
+	return sizes.CheckFit(after, after.Machine(machine))
 }
 
 func (sizes Sizes) of(m *topology.Machine) Size { return cmp.Or(sizes[m.Name], sizes[""]) }

@@ -1,0 +1,53 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/clerk"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	vitalsEvery = 2 * time.Second
+	// An ailment is reported for this long after it was last seen, since a replica that keeps trying its disk seems well now and then.
+	ailmentLasts = 5 * time.Second
+)
+
+// takeVitals tells the clerk how the machine's replicas are, so that the catalog's leader need ask nobody while all is well.
+func (l *Local) takeVitals(ctx context.Context) {
+	type sighting struct {
+		what string
+		at   time.Time
+	}
+	last := map[string]sighting{}
+	for pause.For(ctx, vitalsEvery) {
+		now := l.standing.Load()
+		v := clerk.Vitals{UsedBytes: map[string]int64{}}
+		v.Ailing = map[string]string{}
+		v.Size, _ = share.Measure(now.site.dir.path("data")) // none, if the machine does not say
+		for _, r := range now.site.ownReplicas() {
+			used, ailment := l.examine(ctx, r)
+			if w := now.workers[r.ID]; ailment != "" && (w == nil || time.Since(w.began) > listenAfter) {
+				last[r.ID] = sighting{ailment, time.Now()}
+			}
+			if v.UsedBytes[r.Shard.Name] = used; time.Since(last[r.ID].at) < ailmentLasts {
+				v.Ailing[r.ID] = last[r.ID].what
+			}
+		}
+		l.clerk.SetVitals(v)
+	}
+}
+
+func (l *Local) examine(ctx context.Context, r *topology.Replica) (usedBytes int64, ailment string) {
+	ctx, cancel := context.WithTimeout(ctx, vitalsEvery)
+	defer cancel()
+	var status replica.Status
+	if l.client.Get(ctx, r.AdminAddress, "/status", &status) != nil {
+		return 0, "it does not answer its supervisor"
+	}
+	return status.Access.UsedBytes, status.Ailment()
+}
