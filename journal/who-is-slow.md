@@ -26,3 +26,11 @@ The line adds the shard's own word for what limits it, which `top` already had.
 
 Counters by tenant would keep a series for every namespace that was ever heavy. The metrics are gauges of the last second for the ten heaviest, taken from `top`'s sample. A tenant that falls out of the ten loses its series.
 The price is that metrics now name namespaces, which the manual says.
+
+## Tracing
+
+otelgrpc's handler needs grpc-go's server and a context for each call, and a router has neither. A router instead makes the span after it has answered, from the two times that the log uses. With tracing off, a request pays two tests of a pointer or a flag, and allocates nothing.
+The price is that the replica has no span of its own: `at_shard` covers the network, the commit and the disk together.
+
+The settings could have gone in the cluster file. They are flags of `host` and `up`, since a collector's address belongs to a machine, and since those who come from etcd have those flags already.
+The libraries add 0.5 ms and 121 KB to the start of each process, by `GODEBUG=inittrace=1`.

@@ -66,6 +66,7 @@ func hostCommand() *cobra.Command {
 	flags.StringVar(&self.Zone, "zone", "", "with --join, this machine's zone")
 	flags.StringVar(&self.Runs, "runs", "", "with --join, what this machine may run: replicas, routers or nothing (default: both)")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	addTracingFlags(cmd, &o.RouterFlags)
 	addRestoreFlags(cmd, func(dir string, empty []string) {
 		o.Found, o.Layout, o.Removed = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Layout(dir), backup.Removals(dir)
 		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)

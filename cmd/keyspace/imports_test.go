@@ -65,7 +65,8 @@ var mayImport = map[string]string{
 	"leaseparts": "shardclient",
 	"locks":      "etcdwire pause rpc",
 	"doorman":    "pause rpc topology",
-	"router":     "doorman gets leaseparts locks readroom fanout stripes rpc traffic",
+	"tracing":    "rpc traffic",
+	"router":     "doorman gets leaseparts locks readroom fanout stripes rpc traffic tracing",
 
 	// Running and operating a cluster.
 	"build":       "link",

@@ -52,7 +52,7 @@ func rootCommand() *cobra.Command {
 		extractCommand(),
 		listCommand(),
 		processCommand(topology.ReplicaKind, runReplica),
-		processCommand(topology.RouterKind, runRouter),
+		routerCommand(),
 		drillCommand(),
 		splitCommand(),
 		kubeFlagsCommand(),

@@ -46,6 +46,7 @@ func upCommand() *cobra.Command {
 	flags.StringVar(&o.Config, "config", "", "a cluster file (default: the layout that the directory last ran with, or five standard shards)")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
 	flags.DurationVar(&o.WatchProgressInterval, "watch-progress-interval", 0, "how often watches that ask for progress get it (default 5s)")
+	addTracingFlags(cmd, &o.RouterFlags)
 	addRestoreFlags(cmd, func(dir string, empty []string) {
 		o.Found = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)
 	})

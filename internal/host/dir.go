@@ -88,9 +88,10 @@ type site struct {
 
 	unconfirmed bool // the directory is new, so cluster is only the machine's own file, which may be old or an edit that nobody applied
 
-	Executable string   `json:"executable"`
-	Machines   []string `json:"machines"`
-	Formerly   string   `json:"formerly,omitempty"` // the machine's name, until a cluster.yaml that renames it is saved
+	Executable  string   `json:"executable"`
+	RouterFlags []string `json:"router_flags,omitempty"`
+	Machines    []string `json:"machines"`
+	Formerly    string   `json:"formerly,omitempty"` // the machine's name, until a cluster.yaml that renames it is saved
 
 	// These are the catalog's, and empty until the machine has joined one. Revision is the one that last changed the file.
 	Lineage  catalog.Lineage `json:"lineage,omitzero"`
@@ -213,5 +214,9 @@ func (s *site) processesIn(c *topology.Cluster) []topology.Process {
 }
 
 func (s *site) argv(m topology.Process) []string {
-	return []string{s.Executable, string(m.Kind), "--dir", string(s.dir), "--id", m.ID}
+	argv := []string{s.Executable, string(m.Kind), "--dir", string(s.dir), "--id", m.ID}
+	if m.Kind == topology.RouterKind {
+		return append(argv, s.RouterFlags...)
+	}
+	return argv
 }

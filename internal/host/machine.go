@@ -30,7 +30,8 @@ type MachineOptions struct {
 	NoRestart  bool
 	Output     io.Writer
 
-	Removed []string // with Layout, the machines that the backup's cluster had dropped
+	RouterFlags []string // more for each router's command
+	Removed     []string // with Layout, the machines that the backup's cluster had dropped
 }
 
 // StartMachine starts the processes that the cluster file places on a machine.
@@ -63,7 +64,7 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 		return nil, err
 	}
 	l.restart, l.outlive, l.config, l.insecure = !o.NoRestart, true, o.Config, o.Insecure
-	l.cluster, l.Executable, l.Machines = cluster, o.Executable, []string{o.Machine}
+	l.cluster, l.Executable, l.RouterFlags, l.Machines = cluster, o.Executable, o.RouterFlags, []string{o.Machine}
 	if err = l.startMachine(ctx, o, own, before); err == nil && o.Join != nil {
 		err = l.enlist(ctx, *o.Join)
 	}
@@ -191,8 +192,8 @@ func (l *Local) resume(o MachineOptions, before *site) (err error) {
 	if err != nil {
 		return err
 	}
-	executable := l.Executable
-	l.site, l.Executable = *before, executable
+	executable, routerFlags := l.Executable, l.RouterFlags
+	l.site, l.Executable, l.RouterFlags = *before, executable, routerFlags
 	if l.cluster, err = before.cluster.WithTLSOf(l.own); err != nil {
 		return err
 	}

@@ -28,6 +28,7 @@ type LocalOptions struct {
 	// Outlive lets the processes go on if the caller dies without stopping them.
 	Outlive               bool
 	WatchProgressInterval time.Duration
+	RouterFlags           []string  // more for each router's command
 	Output                io.Writer // starts and exits are reported here; may be nil
 }
 
@@ -74,7 +75,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 	for _, m := range l.cluster.Machines {
 		l.Machines = append(l.Machines, m.Name)
 	}
-	l.Executable = o.Executable
+	l.Executable, l.RouterFlags = o.Executable, o.RouterFlags
 	if before == nil && o.Found == nil {
 		o.Found = replica.FoundNewest
 	}

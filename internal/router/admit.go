@@ -21,6 +21,7 @@ type claim struct {
 	key    []byte // the one that it was classified by; part of the request, so valid until that is answered
 	ticket admission.Ticket
 	peer   *rpc.Peer
+	trace  *rpc.Trace // nil unless the router traces
 	start  time.Time
 	// A read notes when it leaves for the shard, and a write how long it was there.
 	left    time.Time
@@ -34,9 +35,16 @@ type claim struct {
 	prompt bool
 }
 
+// A caller is the call or stream on which a request came.
+type caller interface {
+	Peer() *rpc.Peer
+	Trace() *rpc.Trace
+}
+
 // admit classifies a routed request of the given size. Every request that
 // reaches a shard comes through here. spans is empty for a call with no key.
-func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwire.Span, size int) (claim, error) {
+func (p *port) admit(from caller, s *shard, verb access.Verb, spans []etcdwire.Span, size int) (claim, error) {
+	peer := from.Peer()
 	identity := trust.Identity(peer.TLS)
 	var key []byte
 	permitted := true
@@ -53,7 +61,7 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 		}
 	}
 	ticket, allowed := p.rules.Classify(identity, peer.ID, verb, key, size)
-	c := claim{shard: s, verb: verb, key: key, ticket: ticket, peer: peer, start: time.Now()}
+	c := claim{shard: s, verb: verb, key: key, ticket: ticket, peer: peer, trace: from.Trace(), start: time.Now()}
 	if !allowed || !permitted {
 		c.record(traffic.Denied)
 		return claim{}, rpctypes.ErrGRPCPermissionDenied
@@ -116,6 +124,9 @@ func (c *claim) record(o traffic.Outcome) {
 		r.AtShard = r.Took - c.left.Sub(c.start)
 	}
 	c.shard.meter.Record(r)
+	if c.trace != nil {
+		c.shard.router.tracer.Record(c.trace, c.shard.Name, c.start, r)
+	}
 }
 
 func verbOf(span *etcdwire.Span) access.Verb {

@@ -102,7 +102,7 @@ func (p *port) admitKeyless(call *rpc.Call, verb access.Verb) (c claim, fields [
 		reject(call, etcdwire.ErrMalformed)
 		return c, fields, false
 	}
-	c, err := p.admit(call.Peer(), p.home, verb, nil, len(call.Body()))
+	c, err := p.admit(call, p.home, verb, nil, len(call.Body()))
 	if err != nil {
 		reject(call, err)
 	}

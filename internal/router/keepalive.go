@@ -179,7 +179,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	}
 	r := &renewal{port: p, id: id, stream: stream, due: make(chan struct{})}
 	r.done = r.due
-	if r.claim, err = p.admit(stream.Peer(), p.home, access.Lease, nil, len(body)); err != nil {
+	if r.claim, err = p.admit(stream, p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err
 	}
 	request := encodeInts(id)

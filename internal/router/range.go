@@ -34,7 +34,7 @@ type query struct {
 	large  bool             // it is of one key, whose value is known to be so
 }
 
-func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*query, error) {
+func (p *port) newQuery(from caller, request *etcdwire.Request, size int) (*query, error) {
 	q := &query{op: request.Ops[0]}
 	spans := request.Spans()
 	s, err := p.route("read at a given revision", spans)
@@ -48,7 +48,7 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 	if err != nil {
 		return nil, err
 	}
-	q.claim, err = p.admit(peer, s, heaviestVerb(spans), spans, size)
+	q.claim, err = p.admit(from, s, heaviestVerb(spans), spans, size)
 	if q.op.Revision > 0 {
 		// A list that has begun goes before new ones, or compaction would end it under overload.
 		q.ticket.Level = min(q.ticket.Level, admission.High)
@@ -94,7 +94,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		}
 		return err
 	}
-	q, err := p.newQuery(call.Peer(), request, len(call.Body()))
+	q, err := p.newQuery(call, request, len(call.Body()))
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,7 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 		return sendPromptly(stream, etcdwire.AppendLength(nil, 1, len(answer)), answer)
 	}
 	cutover := p.cluster.PendingCutover()
-	q, err := p.newQuery(stream.Peer(), &request, len(body))
+	q, err := p.newQuery(stream, &request, len(body))
 	if err != nil {
 		return err
 	}

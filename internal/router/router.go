@@ -34,6 +34,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/doorman"
 	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/tracing"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardclient"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -56,6 +57,7 @@ type Options struct {
 	Log     *slog.Logger
 	Admin   *http.ServeMux // gets /status, /readyz and /livez
 	Metrics prometheus.Registerer
+	Tracing tracing.Settings
 	// MemoryBytes is the machine's, unless the cluster file gives that.
 	MemoryBytes int64
 	// Latest returns the cluster file as it is now.
@@ -79,6 +81,7 @@ type router struct {
 	shards   map[*topology.Shard]*shard // only those that some port serves
 	unserved unserved
 	doorman  *doorman.Doorman
+	tracer   *tracing.Tracer // nil unless tracing is on
 	trust    *trust.Store
 	rules    *access.Rules
 	caps     *quota.Caps
@@ -93,6 +96,12 @@ func Run(ctx context.Context, o Options) error {
 	r, err := newRouter(o)
 	if err != nil {
 		return err
+	}
+	if o.Tracing.Enabled {
+		if r.tracer, err = tracing.Start(ctx, o.Tracing, o.ID, o.Log); err != nil {
+			return err
+		}
+		defer r.tracer.Close()
 	}
 	listeners := make([]net.Listener, len(r.self.Ports))
 	for i, p := range r.self.Ports {

@@ -88,14 +88,14 @@ func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
 	must(t, err)
 	var request etcdwire.Request
 	var header [headerBytes]byte
-	peer := &rpc.Peer{}
+	from := &untraced{}
 	for _, p := range []*port{r.newPort(nil), r.newPort(r.cluster.Shard("events"))} {
 		allocations := testing.AllocsPerRun(1000, func() {
 			must(t, request.Parse(shardapi.OpTxn, body))
 			spans := request.Spans()
 			s, err := p.route("transaction", spans)
 			must(t, err)
-			c, err := p.admit(peer, s, heaviestVerb(spans), spans, len(body))
+			c, err := p.admit(from, s, heaviestVerb(spans), spans, len(body))
 			must(t, err)
 			c.count(shardapi.OK)
 			s.appendHeader(header[:0], math.MaxInt64)
@@ -120,3 +120,8 @@ func TestOnlyAListThatHasNotBegunIsRefusedForWantOfATurn(t *testing.T) {
 		}
 	})
 }
+
+type untraced struct{ peer rpc.Peer }
+
+func (u *untraced) Peer() *rpc.Peer { return &u.peer }
+func (*untraced) Trace() *rpc.Trace { return nil }

@@ -47,7 +47,7 @@ func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 }
 
 func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
-	peer, doomed := stream.Peer(), false
+	doomed := false
 	return func(key, end []byte) (*fanout.Hub, shardapi.KeyRange, error) {
 		if cutover := p.cluster.PendingCutover(); cutover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
@@ -58,7 +58,7 @@ func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 		if err != nil {
 			return nil, shardapi.KeyRange{}, err
 		}
-		c, err := p.admit(peer, s, access.Watch, spans, len(key)+len(end))
+		c, err := p.admit(stream, s, access.Watch, spans, len(key)+len(end))
 		if err != nil {
 			return nil, shardapi.KeyRange{}, err
 		}

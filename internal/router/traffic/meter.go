@@ -47,7 +47,10 @@ type Request struct {
 	AtShard time.Duration // of that, since it last left the router
 }
 
-// A Client is who sent a request. It is asked only if that is logged.
+// Tenant returns the name of the request's tenant.
+func (r *Request) Tenant() string { return string(tenantOf(r.Key)) }
+
+// A Client is who sent a request. It is asked only if that is logged or traced.
 type Client interface {
 	Name() string
 	Address() string

@@ -70,7 +70,7 @@ func (s *slowRequests) log(log *slog.Logger, level admission.Level, report Repor
 		const precision = 100 * time.Microsecond
 		atShard := min(r.AtShard, r.Took)
 		log.Warn("slow request", "shard", report.Shard, "priority", level.String(), "client", r.Client.Name(), "address", r.Client.Address(),
-			"tenant", string(tenantOf(r.Key)), "verb", r.Verb.String(), "key", string(r.Key), "outcome", r.Outcome.String(),
+			"tenant", r.Tenant(), "verb", r.Verb.String(), "key", string(r.Key), "outcome", r.Outcome.String(),
 			"took", r.Took.Round(precision), "in_router", (r.Took - atShard).Round(precision), "at_shard", atShard.Round(precision),
 			"limited_by", report.LimitedBy, "slow_per_s", count)
 	}

@@ -24,6 +24,7 @@ type headers struct {
 	isGRPC, requiresLeader          bool
 	origin                          string // see StepHeader
 	cleansUp                        bool
+	traceParent                     string
 
 	// hasPseudo and hasRegular say which kinds of field have come. malformed means that the block breaks HTTP/2's rules.
 	hasPseudo, hasRegular, malformed bool
@@ -78,6 +79,8 @@ func (h *headers) set(f hpack.HeaderField) {
 		h.code = f.Value
 	case "grpc-message":
 		h.message = f.Value
+	case "traceparent":
+		h.traceParent = f.Value
 	case "hasleader":
 		h.requiresLeader = f.Value == "true"
 	case StepHeader, CleanUpHeader:
