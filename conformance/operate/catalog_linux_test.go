@@ -77,6 +77,7 @@ func TestEachOperationOutlivesTheCatalogsLeader(t *testing.T) {
 	for words, command := range map[string][]string{
 		"moving":          {"drain"},
 		"restarting":      {"restart", "--all"},
+		"main-a on edge":  {"restart", "--all"}, // that machine never leads, and nothing else is touched for a second
 		"restarting main": {"split", sales, "sales"},
 	} {
 		t.Run(command[0], func(t *testing.T) {
@@ -94,7 +95,7 @@ func TestEachOperationOutlivesTheCatalogsLeader(t *testing.T) {
 			resume := f.pauseSupervisors(leader) // which closes no connection, like a loss of power
 			out, err := held.finish()
 			// A restart must stop if the machine that it has just touched falls silent, since the new build may be why.
-			calledOff := err != nil && strings.Contains(out, "nothing else was touched") && strings.HasSuffix(out, ".stderr on "+leader+"\n")
+			calledOff := words == "restarting" && strings.Contains(out, "nothing else was touched") && strings.HasSuffix(out, ".stderr on "+leader+"\n")
 			if err != nil && !calledOff || f.catalog().Leader == leader {
 				t.Fatalf("without %s, the command gave %v:\n%s", leader, err, out)
 			}
