@@ -36,6 +36,7 @@ type Client struct {
 	http       *http.Client
 	downAfter  time.Duration // how long Describe waits for a process
 	asking     chan struct{} // a slot for each process that it is waiting for
+	silent     []string      // the machines that do not answer the catalog's leader
 }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If

@@ -20,6 +20,7 @@ import (
 const (
 	// statusTimeout leaves the rest of a second for starting and printing.
 	statusTimeout = 600 * time.Millisecond
+	surveyLead    = 150 * time.Millisecond
 	// A handover, or the new term that a moved replica asks for, leaves a shard with no leader for less than handoverTime.
 	handoverTime, lookEvery = 250 * time.Millisecond, 25 * time.Millisecond
 	// asksPerCore keeps our own TLS handshakes, of over a millisecond each, from using up that time.
@@ -129,24 +130,42 @@ type RouterStatus struct {
 	Endpoints []string `json:"endpoints"`
 }
 
-// Describe asks many processes at once, and takes one that is slow to answer for down.
-// It looks again if the catalog has other processes than the client's file.
+// Describe asks many processes at once, and takes one that is slow to answer for down. It goes by the catalog.
+// If that is slow to answer too, it begins with the client's file, and looks again if the catalog has other processes.
 func (c *Client) Describe(ctx context.Context) Status {
 	surveying, cancel := context.WithTimeout(ctx, c.downAfter+c.downAfter/4)
 	defer cancel()
-	surveyed := make(chan survey, 1)
-	go func() { surveyed <- c.survey(surveying) }()
-	status, stores := c.describeProcesses(ctx)
-	s := <-surveyed
+	var s survey
+	var informed *Client
+	surveyed := make(chan struct{})
+	go func() {
+		defer close(surveyed)
+		s = c.survey(surveying)
+		informed = c.informedBy(s)
+	}()
+	first := c
+	select {
+	case <-surveyed:
+		first = informed
+	case <-time.After(surveyLead):
+	}
+	status, stores := first.describeProcesses(ctx)
+	if <-surveyed; !sameProcesses(informed.Cluster, first.Cluster) {
+		status, stores = informed.describeProcesses(ctx)
+	}
+	status.Catalog = s.describe(c.Cluster, informed.Cluster, stores)
+	return status
+}
+
+// informedBy returns a client that has the catalog's file, and knows which machines are silent.
+func (c *Client) informedBy(s survey) *Client {
 	file, err := s.file(c.Cluster)
 	if err != nil || c.local != nil && file.Generation == c.Cluster.Generation { // a directory is only a moment behind
 		file = c.Cluster
 	}
-	if !sameProcesses(file, c.Cluster) {
-		status, stores = c.by(file).describeProcesses(ctx)
-	}
-	status.Catalog = s.describe(c.Cluster, file, stores)
-	return status
+	informed := c.by(file)
+	informed.silent = s.best().Silent
+	return informed
 }
 
 func (c *Client) describeProcesses(ctx context.Context) (Status, map[string]Supervisor) {
@@ -283,8 +302,10 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 
 // ask gets a path from a process. The status has a Problem if that fails.
 func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply any) ProcessStatus {
-	c.asking <- struct{}{}
-	defer func() { <-c.asking }()
+	if !slices.Contains(c.silent, m.Machine.Name) { // or it costs no handshake, and its wait must not come last
+		c.asking <- struct{}{}
+		defer func() { <-c.asking }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 	defer cancel()
 	status := ProcessStatus{ID: m.ID, Machine: m.Machine.Name, Admin: m.AdminAddress, Argv: []string{}}
