@@ -119,6 +119,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 - [supervising-processes](supervising-processes.md): A supervisor looks after processes that anyone may start.
 - [stable-placement](stable-placement.md): Placement is computed, and stays put.
+- [the-default-plan](the-default-plan.md): Stripes and routers follow from the machines and nodes, and stripes stay in sets of machines.
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
 - [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.

@@ -34,7 +34,7 @@ func (b *builder) routerSets(e laneEntry, candidates []*Machine) (sets []routerS
 	}
 	// Routers that were placed before the first apiserver was marked may still have clients.
 	if len(apiservers) == 0 || b.Placement[e.Name+"-"+letters(0)] != "" {
-		sets = append(sets, routerSet{e.Name, cmp.Or(e.Routers, defaultRouters), candidates})
+		sets = append(sets, routerSet{e.Name, cmp.Or(e.Routers, b.defaultRouters(e, candidates)), candidates})
 	}
 	for _, m := range apiservers {
 		sets = append(sets, routerSet{e.Name + "-" + m.Name, routersPerApiserver, []*Machine{m}})

@@ -36,6 +36,7 @@ var (
 type builder struct {
 	*source
 	cluster *Cluster
+	census  census
 	groups  []*group // what is to be placed
 	local   bool     // a Local has overridden the file
 }
@@ -92,7 +93,7 @@ func (b *builder) checkSettings() error {
 	case c.MaxRequestBytes > etcdwire.MaxRequestBytes:
 		return b.errorf(path{"max_request"}, "max_request is above %dMiB", etcdwire.MaxRequestBytes>>20)
 	}
-	return cmp.Or(b.checkEtcdPrefix(), b.checkAdmission(), b.checkCount(path{"port"}, b.Port, maxPort))
+	return cmp.Or(b.checkEtcdPrefix(), b.checkAdmission(), b.checkCount(path{"port"}, b.Port, maxPort), b.checkCount(path{"nodes"}, b.Nodes, maxNodes))
 }
 
 func (s *source) checkAdmission() error {

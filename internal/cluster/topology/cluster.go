@@ -256,4 +256,4 @@ func (m *Machine) address(port int) string {
 func (c *Cluster) EtcdID() uint64 { return xxhash.Sum64String(c.ID) }
 
 // ReplicaID returns the ID of the replica with that RaftID, whether or not the file lists it.
-func (s *Shard) ReplicaID(raftID uint64) string { return replicaID(s, roster.Seat(raftID)) }
+func (s *Shard) ReplicaID(raftID uint64) string { return replicaID(s.Name, roster.Seat(raftID)) }

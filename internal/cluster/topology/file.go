@@ -24,6 +24,7 @@ import (
 type file struct {
 	Name                  string            `yaml:"name,omitempty"`
 	Port                  int               `yaml:"port,omitempty"`
+	Nodes                 int               `yaml:"nodes,omitempty"`
 	Machines              []machineEntry    `yaml:"machines,omitempty"`
 	Shards                []shardEntry      `yaml:"shards,omitempty"`
 	Lanes                 []laneEntry       `yaml:"lanes,omitempty"`

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	defaultRouters = 2
-	maxRouters     = 2048
-	mainLane       = "main"
+	fewestDefaultRouters = 2
+	maxRouters           = 2048
+	mainLane             = "main"
 )
 
 // defaultLanes gives each critical or bulk shard routers of its own, and

@@ -132,7 +132,7 @@ func (b *builder) isSurplus(name string) bool {
 	cut := max(strings.LastIndexByte(name, '-'), 0)
 	seat, _ := strconv.Atoi(strings.TrimPrefix(name[cut:], "-")) // or 0
 	shard := b.cluster.shards[name[:cut]]
-	return shard != nil && seat > len(shard.Replicas) && seat <= maxReplicas && b.Placement[replicaID(shard, seat^1)] != "" // they go in pairs
+	return shard != nil && seat > len(shard.Replicas) && seat <= maxReplicas && b.Placement[replicaID(shard.Name, seat^1)] != "" // they go in pairs
 }
 
 func pinOf(p roster.Place) string {
@@ -154,7 +154,7 @@ func (c *Cluster) withMembers(f file, members func(*Shard) []roster.Member) (*Cl
 		}
 		for i := range shard.Wanted {
 			if !arrived[i+1] {
-				f.Moving.Awaited = append(f.Moving.Awaited, replicaID(shard, i+1))
+				f.Moving.Awaited = append(f.Moving.Awaited, replicaID(shard.Name, i+1))
 			}
 		}
 	}
@@ -231,7 +231,7 @@ func (c *Cluster) Arrived() (*Cluster, error) {
 	}
 	return c.withMembers(c.file, func(s *Shard) (members []roster.Member) {
 		for i, place := range s.Wanted {
-			members = append(members, roster.Member{ID: cmp.Or(c.file.Members[replicaID(s, i+1)], uint64(i+1)), Place: place})
+			members = append(members, roster.Member{ID: cmp.Or(c.file.Members[replicaID(s.Name, i+1)], uint64(i+1)), Place: place})
 		}
 		return members
 	})

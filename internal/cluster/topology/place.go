@@ -25,9 +25,11 @@ type member struct {
 type tenancy struct {
 	replicas, routers int
 	firsts            int            // replicas that are their shard's first
-	leads             map[*Shard]int // those of them that are stripes', by shard
+	stripes           map[*Shard]int // replicas of stripes, by shard
+	leads             map[*Shard]int // those of them that are first
 	classes           map[Class]int
 	dead              bool
+	kept              bool // from stripes, if they can do without it
 }
 
 // A placer puts each process on the best machine at that moment. Pinned
@@ -36,12 +38,10 @@ type placer struct {
 	on map[*Machine]*tenancy
 	// evenShare is the most replicas on a machine if they are spread evenly.
 	evenShare int
-	// roomy says that critical replicas are few enough to be given whole machines.
-	roomy bool
+	census
+	isNew bool
+	sets  map[*Shard][][]*Machine
 }
-
-// machinesPerCritical makes a cluster roomy: bulk shards then lose a tenth of the machines at most.
-const machinesPerCritical = 10
 
 // The leader of an ordering group hears of every commit of every stripe. From this many stripes on,
 // a roomy cluster gives each of its replicas a machine too.
@@ -52,22 +52,11 @@ func (b *builder) place() error {
 	if err != nil {
 		return err
 	}
-	p := placer{on: map[*Machine]*tenancy{}}
-	stores := 0
+	p := placer{on: map[*Machine]*tenancy{}, census: b.census, isNew: b.isNew(), sets: map[*Shard][][]*Machine{}}
 	for _, m := range b.cluster.Machines {
-		p.on[m] = &tenancy{classes: map[Class]int{}, leads: map[*Shard]int{}, dead: slices.Contains(b.dead, m.Name)}
-		if m.runs == "" || m.runs == runsReplicas {
-			stores++
-		}
+		p.on[m] = &tenancy{classes: map[Class]int{}, stripes: map[*Shard]int{}, leads: map[*Shard]int{}, dead: slices.Contains(b.dead, m.Name)}
 	}
-	p.evenShare = (len(b.cluster.replicas)-1)/max(stores, 1) + 1
-	critical := 0
-	for _, s := range b.cluster.Shards {
-		if s.Class == Critical {
-			critical += len(s.Replicas)
-		}
-	}
-	p.roomy = critical*machinesPerCritical <= stores
+	p.evenShare = (len(b.cluster.replicas)-1)/max(p.stores, 1) + 1
 	for _, g := range b.groups {
 		if err := b.placePinned(&p, g, pins); err != nil {
 			return err
@@ -76,14 +65,22 @@ func (b *builder) place() error {
 	// Critical processes choose first, then bulk ones keep away, and normal ones fill the gaps.
 	order := map[Class]int{Critical: 0, Bulk: 1, Normal: 2}
 	slices.SortStableFunc(b.groups, func(x, y *group) int { return cmp.Compare(order[x.class], order[y.class]) })
-	for _, replicas := range []bool{true, false} {
-		for _, g := range b.groups {
-			if g.replicas == replicas {
-				p.placeRest(g)
-			}
-		}
+	slices.SortStableFunc(b.groups, func(x, y *group) int { return cmp.Compare(b.turn(x), b.turn(y)) })
+	for _, g := range b.groups {
+		p.placeRest(g)
 	}
 	return b.assignPorts(pins)
+}
+
+// turn puts routers last. In a new cluster that is spacious, stripes take the machines that other replicas leave.
+func (b *builder) turn(g *group) int {
+	switch {
+	case !g.replicas:
+		return 2
+	case g.whole != nil && b.isNew() && b.census.isSpacious():
+		return 1
+	}
+	return 0
 }
 
 func (b *builder) placePinned(p *placer, g *group, pins map[string]pin) error {
@@ -105,8 +102,11 @@ func (b *builder) placePinned(p *placer, g *group, pins map[string]pin) error {
 func (p *placer) put(g *group, index int, machine *Machine) {
 	*g.members[index].machine = machine
 	t := p.on[machine]
-	t.classes[g.class]++
-	if p.roomy && g.orders >= stripesForOwnMachines {
+	if t.classes[g.class]++; g.whole != nil {
+		t.stripes[g.whole]++
+	}
+	t.kept = t.kept || g.replicas && g.whole == nil && (g.class == Critical || p.isSpacious())
+	if p.isRoomy() && g.orders >= stripesForOwnMachines {
 		t.replicas += p.evenShare // so that it counts as full
 	}
 	switch {
@@ -122,24 +122,21 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 	}
 }
 
-// placeRest places the members of g that are not pinned.
-func (p *placer) placeRest(g *group) {
-	var open []int
-	perMachine, perZone := map[*Machine]int{}, map[string]int{}
-	for i, m := range g.members {
+// choose returns the best of some machines for the members of g that have none.
+func (p *placer) choose(g *group, among []*Machine) (chosen []*Machine) {
+	open, perMachine, perZone := len(g.open()), map[*Machine]int{}, map[string]int{}
+	for _, m := range g.members {
 		if machine := *m.machine; machine != nil {
 			perMachine[machine]++
 			perZone[machine.Zone]++
-		} else {
-			open = append(open, i)
 		}
 	}
-	var chosen []*Machine
+	fellows := p.fellows(g, perMachine)
 	for range open {
 		var best *Machine
 		var lowest cost
-		for _, m := range g.candidates {
-			if c := p.cost(g, m, perMachine[m], perZone[m.Zone]); best == nil || slices.Compare(c[:], lowest[:]) < 0 {
+		for _, m := range among {
+			if c := p.cost(g, m, perMachine[m], perZone[m.Zone], fellows[m]); best == nil || slices.Compare(c[:], lowest[:]) < 0 {
 				best, lowest = m, c
 			}
 		}
@@ -147,6 +144,29 @@ func (p *placer) placeRest(g *group) {
 		perZone[best.Zone]++
 		chosen = append(chosen, best)
 	}
+	return chosen
+}
+
+// open returns the indexes of the members that have no machine yet.
+func (g *group) open() (indexes []int) {
+	for i, m := range g.members {
+		if *m.machine == nil {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// placeRest places the members of g that are not pinned.
+func (p *placer) placeRest(g *group) {
+	open, among := g.open(), g.candidates
+	if open == nil {
+		return
+	}
+	if p.isNew && g.whole != nil && len(open) == len(g.members) {
+		among = p.emptiestSet(g)
+	}
+	chosen := p.choose(g, among)
 	if g.replicas {
 		slices.SortStableFunc(chosen, func(x, y *Machine) int {
 			return cmp.Or(cmp.Compare(p.on[x].leads[g.whole], p.on[y].leads[g.whole]), cmp.Compare(p.on[x].firsts, p.on[y].firsts))
@@ -158,9 +178,9 @@ func (p *placer) placeRest(g *group) {
 }
 
 // A cost ranks a machine for a process. An earlier term outweighs all later ones.
-type cost [7]int
+type cost [8]int
 
-func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int) cost {
+func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int, fellow bool) cost {
 	t := p.on[m]
 	if siblingsOnMachine *= 2; t.dead && g.replicas {
 		siblingsOnMachine++ // only to share a machine is worse
@@ -177,10 +197,14 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 	}
 	if g.replicas {
 		excess := max(t.replicas+1-p.evenShare, 0)
-		if p.roomy {
+		if p.isRoomy() {
 			excess = 0
 		}
-		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, t.replicas, t.leads[g.whole], t.firsts}
+		stranger := 1
+		if fellow {
+			stranger = 0
+		}
+		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, stranger, t.replicas, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }

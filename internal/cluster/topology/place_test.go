@@ -48,7 +48,7 @@ func TestPlacementIsEven(t *testing.T) {
 			}
 		}
 		sharing := size.machines
-		if sharing >= 50 {
+		if sharing >= 11 {
 			sharing -= len(c.Shard("leases").Replicas) // they are kept free of events
 		}
 		if most, share := slices.Max(slices.Collect(maps.Values(replicas))), (len(c.replicas)-1)/sharing+1; most > share {

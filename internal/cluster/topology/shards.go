@@ -55,6 +55,7 @@ func (b *builder) addShards() error {
 	} else if !slices.ContainsFunc(entries, shardNamed(defaultShard)) {
 		entries = append(slices.Clip(entries), shardEntry{Name: defaultShard})
 	}
+	b.takeCensus(entries)
 	owners := map[string]*Shard{}
 	var copyingAt path
 	for i, e := range entries {
@@ -142,12 +143,12 @@ func (b *builder) addEntry(at path, e shardEntry) error {
 	if b.cluster.shards[e.Name] != nil {
 		return b.errorf(at.to("name"), "there are two shards named %s", shard.Name)
 	}
-	count := cmp.Or(e.Replicas, b.defaultReplicas(shard, len(machines)))
+	count := b.replicaCount(e, len(machines))
 	if count > len(machines) && len(b.cluster.Machines) > 1 {
 		return b.errorf(b.blame(at), "the shard %s needs a machine for each of its %d replicas, and has %d", e.Name, count, len(machines))
 	}
 	b.addShard(shard, count, machines)
-	return b.addStripes(at, shard, cmp.Or(e.Stripes, b.defaultStripes(shard, len(machines))), machines)
+	return b.addStripes(at, shard, cmp.Or(e.Stripes, min(b.defaultStripes(e, shard), maxStripes)), machines)
 }
 
 // blame returns the path of a shard's replica count, or of the machines if the shard is implied.
@@ -158,23 +159,23 @@ func (b *builder) blame(shard path) path {
 	return path{"machines"}
 }
 
-// defaultReplicas gives a critical shard five replicas where they fit, unless
+// replicaCount by default gives a critical shard five replicas where they fit, unless
 // it was planned with three: a new machine must not change a shard's members.
-func (b *builder) defaultReplicas(shard *Shard, machines int) int {
-	planned := func(n int) bool { return b.Placement[replicaID(shard, n)] != "" }
-	if planned(5) || shard.Class == Critical && machines >= 5 && !planned(3) {
-		return 5
+func (b *builder) replicaCount(e shardEntry, machines int) int {
+	planned := func(n int) bool { return b.Placement[replicaID(e.Name, n)] != "" }
+	if planned(5) || e.Class == Critical && machines >= 5 && !planned(3) {
+		return cmp.Or(e.Replicas, 5)
 	}
-	return 3
+	return cmp.Or(e.Replicas, 3)
 }
 
-func replicaID(shard *Shard, n int) string { return fmt.Sprintf("%s-%d", shard.Name, n) }
+func replicaID(group string, n int) string { return fmt.Sprintf("%s-%d", group, n) }
 
 func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
 	shard.candidates, shard.members = machines, new(atomic.Pointer[[]*Replica])
 	g := &group{class: shard.Class, replicas: true, whole: shard.Whole, candidates: machines}
 	for n := 1; n <= replicas; n++ {
-		r := &Replica{ID: replicaID(shard, n), RaftID: uint64(n), Shard: shard}
+		r := &Replica{ID: replicaID(shard.Name, n), RaftID: uint64(n), Shard: shard}
 		shard.Replicas = append(shard.Replicas, r)
 		b.cluster.replicas[r.ID] = r
 		g.members = append(g.members, member{r.ID, &r.Machine})

@@ -6,11 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-const (
-	maxStripes = 1024
-	// On fewer machines, one Raft group stores as much for less CPU. More than mostDefaultStripes have not been measured.
-	stripesFromMachines, mostDefaultStripes = 5, 60
-)
+const maxStripes = 1024
 
 // StripeOf returns the stripe that holds a key. Stored keys depend on it, so the hash can never change.
 func StripeOf(key []byte, stripes int) int { return int(xxhash.Sum64(key) % uint64(stripes)) }
@@ -34,23 +30,6 @@ func (c *Cluster) Served() (shards []*Shard) {
 		}
 	}
 	return shards
-}
-
-// defaultStripes gives the event shard a stripe for each machine, unless it has been planned: a new machine must not strand keys.
-func (b *builder) defaultStripes(shard *Shard, machines int) (stripes int) {
-	switch {
-	case shard.Name != "events" || shard.Split != "":
-		return 1
-	case b.Placement[replicaID(shard, 1)] != "":
-		for b.Placement[stripeName(shard, stripes)+"-1"] != "" {
-			stripes++
-		}
-		return stripes
-	case machines < stripesFromMachines || b.ID != "": // a cluster with an ID may have keys
-		return 1
-	default:
-		return min(machines, mostDefaultStripes)
-	}
 }
 
 func stripeName(whole *Shard, i int) string { return fmt.Sprintf("%s-s%d", whole.Name, i) }

@@ -29,5 +29,8 @@ func (c *Cluster) WritePlan(out io.Writer) error {
 	for _, m := range c.Machines {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", m.Name, m.Host, cmp.Or(m.Zone, "-"), strings.Join(processes[m], " "))
 	}
+	if idle := len(c.Machines) - len(processes); idle > 0 {
+		fmt.Fprintf(w, "Machines that run nothing, and can take the place of one that dies: %d.\n", idle)
+	}
 	return w.Flush()
 }
