@@ -3,6 +3,7 @@ package kubernetes
 import (
 	"encoding/json"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -44,13 +45,17 @@ func TestNodesLeaveAFrozenGateway(t *testing.T) {
 }
 
 // drillKubelets plays a small drill, and checks its answers.
-func drillKubelets(t *testing.T, flags ...string) (report kubelets.Report) {
+func drillKubelets(t *testing.T, flags ...string) kubelets.Report {
+	return checkedReport(t, append(flags, "--nodes", "30", "--flood", "5s", "--renew-every", "1s", "--post-every", "5s", "--quiet-events", "5")...)
+}
+
+func checkedReport(t *testing.T, args ...string) (report kubelets.Report) {
 	var progress strings.Builder
-	cmd := exec.Command(harness.GatewayBinary(t), append([]string{"drill", "--json", "--nodes", "30", "--flood", "5s", "--renew-every", "1s", "--quiet-events", "5"}, flags...)...)
+	cmd := exec.Command(harness.GatewayBinary(t), slices.Concat([]string{"drill"}, args, []string{"--json"})...)
 	cmd.Stderr = &progress
 	out, failure := cmd.Output()
 	if err := json.Unmarshal(out, &report); err != nil || report.Passed != (failure == nil) {
-		t.Fatalf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
+		t.Errorf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
 	}
 	counts := report.Seconds.Counts()
 	for _, bad := range []string{record.WrongAnswers, record.Undelivered, record.Unchecked, record.DeadNodes} {

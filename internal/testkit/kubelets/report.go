@@ -29,18 +29,26 @@ type Report struct {
 	QuietP99      time.Duration      `json:"quiet_p99_ns"`
 	Cores         map[string]float64 `json:"cores"` // busy during the flood, by role
 
-	Load    fleet.Load    `json:"load"`
+	Played
+}
+
+// Played is what a drill did and saw.
+type Played struct {
+	Start   time.Time     `json:"start"`
+	Flood   time.Duration `json:"flood_ns"`
+	Loads   []fleet.Load  `json:"loads"` // one for each part
 	Seconds record.Record `json:"seconds"`
 }
 
-func newReport(o Options, seconds record.Record) *Report {
+func newReport(o Played) *Report {
+	seconds := o.Seconds
 	flood := seconds.Between(calm, calm+o.Flood)
 	p99 := func(flow string) time.Duration {
 		return max(flood.Flow(flow).Write.Percentile(99), seconds.Flow(flow).Write.Percentile(99))
 	}
 	events := flood.Flow(record.Events)
 	r := &Report{
-		Passed: true, Load: o.Load, Seconds: seconds, Cores: map[string]float64{}, LeaseP99: p99(record.Leases), ProbeP99: p99(fleet.ProbeLeases), QuietP99: p99(record.Quiet),
+		Passed: true, Played: o, Cores: map[string]float64{}, LeaseP99: p99(record.Leases), ProbeP99: p99(fleet.ProbeLeases), QuietP99: p99(record.Quiet),
 		StoredRate: float64(events.Stored) / o.Flood.Seconds(), DeliveredRate: float64(events.Delivered) / o.Flood.Seconds(),
 	}
 	for role, usage := range flood.Store() {
@@ -52,7 +60,7 @@ func newReport(o Options, seconds record.Record) *Report {
 		r.check(report.Promise, "no "+count, humanize.Comma(counts[count]), counts[count] == 0)
 	}
 	r.checkFlow(report.Gate, record.Leases, 0.9999, r.LeaseP99, 25*time.Millisecond)
-	if o.Load.QuietRate > 0 {
+	if slices.ContainsFunc(o.Loads, func(l fleet.Load) bool { return l.QuietRate > 0 }) {
 		r.checkFlow(report.Target, record.Quiet, 0.999, r.QuietP99, 100*time.Millisecond)
 	}
 	return r

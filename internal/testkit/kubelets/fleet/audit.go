@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -50,8 +51,11 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 			}
 		}},
 	}
-	if f.WatchEvents {
-		watches = append(watches, &watcher{start: f.Admin.CoreV1().Events("").Watch, once: true, see: func(event metav1.Object) {
+	for _, namespace := range f.eventScopes() {
+		if !f.WatchEvents {
+			break
+		}
+		watches = append(watches, &watcher{start: f.Admin.CoreV1().Events(namespace).Watch, once: true, see: func(event metav1.Object) {
 			if s, c := f.sight(event.(*corev1.Event)); c != nil {
 				c.tell(&c.news.Events, s)
 			}
@@ -60,11 +64,19 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 	return keepWatching(ctx, func(name string) { f.recorder.Count(name, 1) }, watches...)
 }
 
+// eventScopes returns the namespaces in which to watch and list the fleet's Events.
+func (f *Fleet) eventScopes() []string {
+	if f.Part == "" {
+		return []string{metav1.NamespaceAll}
+	}
+	return f.namespaces()
+}
+
 // sight returns no crew for an Event of the controller manager's.
 func (f *Fleet) sight(event *corev1.Event) (Sighting, *crewProcess) {
 	node, c := f.named(event.ReportingInstance)
 	v := versionOf(event)
-	return Sighting{node, int64(v.event), v.count, event.Namespace == quietNamespace, time.Now().UnixNano()}, c
+	return Sighting{node, int64(v.event), v.count, strings.HasSuffix(event.Namespace, quietNamespace), time.Now().UnixNano()}, c
 }
 
 func (f *Fleet) seeReadiness(object metav1.Object) {
@@ -129,14 +141,17 @@ func (f *Fleet) listLeases(ctx context.Context, into listing) error {
 	return nil
 }
 
-func (f *Fleet) listEvents(ctx context.Context, into listing) error {
-	pages := pager.New(func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
-		return f.Admin.CoreV1().Events("").List(ctx, o)
-	})
-	pages.PageSize = 5000
-	return pages.EachListItem(ctx, metav1.ListOptions{}, func(event runtime.Object) error {
-		s, c := f.sight(event.(*corev1.Event))
-		into[c] = append(into[c], s)
-		return nil
-	})
+func (f *Fleet) listEvents(ctx context.Context, into listing) (err error) {
+	for _, namespace := range f.eventScopes() {
+		pages := pager.New(func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+			return f.Admin.CoreV1().Events(namespace).List(ctx, o)
+		})
+		pages.PageSize = 5000
+		err = errors.Join(err, pages.EachListItem(ctx, metav1.ListOptions{}, func(event runtime.Object) error {
+			s, c := f.sight(event.(*corev1.Event))
+			into[c] = append(into[c], s)
+			return nil
+		}))
+	}
+	return err
 }

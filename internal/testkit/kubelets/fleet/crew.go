@@ -62,7 +62,7 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 	group.SetLimit(joining)
 	for i, identity := range o.Identities {
 		group.Go(func() error {
-			n, err := c.connect(fmt.Sprint(nodePrefix, o.First+i), identity)
+			n, err := c.connect(o.nodeName(o.First+i), identity)
 			if err != nil {
 				return err
 			}
@@ -77,8 +77,9 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 	return group.Wait()
 }
 
-// Begin starts the quiet namespace's Events.
+// Begin starts the nodes' statuses and the quiet namespace's Events.
 func (c *Crew) Begin(struct{}, *struct{}) error {
+	c.writing.Go(func() { c.postStatuses(c.writes) })
 	c.writing.Go(func() { c.sendQuietEvents(c.writes) })
 	return nil
 }

@@ -26,9 +26,9 @@ const (
 // namespaces returns those that flood, and then the quiet one.
 func (l Load) namespaces() (names []string) {
 	for i := range l.Namespaces {
-		names = append(names, fmt.Sprint("rollout-", i))
+		names = append(names, fmt.Sprint(l.own("rollout-"), i))
 	}
-	return append(names, quietNamespace)
+	return append(names, l.own(quietNamespace))
 }
 
 // Flood has the nodes send the rollout's Events until then, and waits for their answers.
@@ -102,7 +102,7 @@ func (c *Crew) sendQuietEvents(ctx context.Context) {
 		n := c.nodes[rand.IntN(len(c.nodes))]
 		c.writing.Go(func() {
 			v := n.ledger.create(due)
-			outcome, why := judge(n.sendEvent(ctx, quietNamespace, v, clientRetries))
+			outcome, why := judge(n.sendEvent(ctx, c.own(quietNamespace), v, clientRetries))
 			n.ledger.answer(v, outcome)
 			c.notes.finish(record.Quiet, due, outcome, why)
 		})

@@ -38,13 +38,15 @@ const (
 	// joining is how many crews register at once, and how many nodes of each.
 	joining      = 8
 	nodesPerCrew = 250
-	nodePrefix   = "node-"
 )
 
 // Load says what the nodes send.
 type Load struct {
+	// Part begins the names of the nodes and namespaces, if several fleets share a cluster.
+	Part       string        `json:"part,omitempty"`
 	Nodes      int           `json:"nodes"`
 	RenewEvery time.Duration `json:"renew_every_ns"`
+	PostEvery  time.Duration `json:"post_every_ns"` // how often a node posts its status
 	EventRate  float64       `json:"events_per_s"`
 	PatchShare float64       `json:"patch_share"` // of Event writes, once a node has Events to repeat
 	Namespaces int           `json:"namespaces"`  // that flood
@@ -59,6 +61,11 @@ type Load struct {
 	EventsAPI    bool `json:"events_api"`    // events.k8s.io/v1
 	MessageBytes int  `json:"message_bytes"` // added to each Event's message
 }
+
+// own returns a name that no other part's fleet uses.
+func (l Load) own(name string) string { return strings.TrimPrefix(l.Part+"-"+name, "-") }
+
+func (l Load) nodeName(number int) string { return l.own("node-") + strconv.Itoa(number) }
 
 // A Cluster is what the nodes join.
 type Cluster struct {
@@ -135,7 +142,7 @@ func (f *Fleet) grantEventsAPI(ctx context.Context) error {
 func (f *Fleet) order(crew *crewProcess, first int) (err error) {
 	o := Orders{f.Load, f.Fronts, first, make([]rest.TLSClientConfig, min(nodesPerCrew, f.Nodes-first))}
 	for i := range o.Identities {
-		if o.Identities[i], err = f.NodeTLS(fmt.Sprint(nodePrefix, first+i)); err != nil {
+		if o.Identities[i], err = f.NodeTLS(f.nodeName(first + i)); err != nil {
 			return err
 		}
 	}
@@ -168,7 +175,7 @@ func (f *Fleet) Close() {
 
 // named returns a node's number and its crew, which is nil if the fleet has no such node.
 func (f *Fleet) named(name string) (int, *crewProcess) {
-	i, err := strconv.Atoi(strings.TrimPrefix(name, nodePrefix))
+	i, err := strconv.Atoi(strings.TrimPrefix(name, f.own("node-")))
 	if err != nil || i < 0 || i >= f.Nodes {
 		return 0, nil
 	}

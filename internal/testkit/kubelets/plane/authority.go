@@ -1,9 +1,11 @@
 package plane
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -16,61 +18,76 @@ import (
 	"k8s.io/client-go/util/keyutil"
 )
 
-// An authority signs the certificates of one drill. Each is good for a client, and for a server on loopback.
+// An authority signs the certificates of one drill.
 type authority struct {
 	file        string // of its own certificate
 	certificate *x509.Certificate
-	key         *ecdsa.PrivateKey
+	key         crypto.PrivateKey
 }
 
 // A pair names the files of a certificate and its key.
 type pair struct{ cert, key string }
 
-func newAuthority(name, file string) (_ *authority, err error) {
-	a := &authority{file: file}
-	if a.key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+// A holder may use its certificate as a client, and as a server on its hosts.
+type holder struct {
+	name          string
+	groups, hosts []string
+}
+
+func newAuthority(name string, files pair) (*authority, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
 		return nil, err
 	}
-	if a.certificate, err = cert.NewSelfSignedCACert(cert.Config{CommonName: name}, a.key); err != nil {
+	certificate, err := cert.NewSelfSignedCACert(cert.Config{CommonName: name, NotBefore: time.Now().Add(-time.Hour)}, key)
+	if err != nil {
 		return nil, err
 	}
-	return a, writeCertificate(file, a.certificate)
+	return &authority{files.cert, certificate, key}, files.write(inPEM(certificate.Raw, key))
+}
+
+func openAuthority(files pair) (*authority, error) {
+	loaded, err := tls.LoadX509KeyPair(files.cert, files.key)
+	return &authority{files.cert, loaded.Leaf, loaded.PrivateKey}, err
 }
 
 // issue returns a certificate and its key, in PEM.
-func (a *authority) issue(user string, groups ...string) (certificate, keyText []byte, err error) {
+func (a *authority) issue(h holder) (certificate, keyText []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err
 	}
-	signed, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:   pkix.Name{CommonName: user, Organization: groups},
+	template := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: h.name, Organization: h.groups},
 		NotBefore: a.certificate.NotBefore, NotAfter: time.Now().AddDate(0, 1, 0),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
-		IPAddresses: []net.IP{net.ParseIP(loopback)},
-	}, a.certificate, &key.PublicKey, a.key)
+	}
+	for _, host := range h.hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	signed, err := x509.CreateCertificate(rand.Reader, template, a.certificate, &key.PublicKey, a.key)
 	if err != nil {
 		return nil, nil, err
 	}
+	return inPEM(signed, key)
+}
+
+func (a *authority) issueFiles(files pair, h holder) error { return files.write(a.issue(h)) }
+
+func inPEM(signed []byte, key *ecdsa.PrivateKey) (certificate, keyText []byte, err error) {
 	keyText, err = keyutil.MarshalPrivateKeyToPEM(key)
 	return pem.EncodeToMemory(&pem.Block{Type: cert.CertificateBlockType, Bytes: signed}), keyText, err
 }
 
-// issueFiles writes path.crt and path.key.
-func (a *authority) issueFiles(path, user string, groups ...string) (pair, error) {
-	certificate, key, err := a.issue(user, groups...)
-	if err != nil {
-		return pair{}, err
-	}
-	files := pair{path + ".crt", path + ".key"}
-	return files, errors.Join(os.WriteFile(files.cert, certificate, 0o600), os.WriteFile(files.key, key, 0o600))
-}
-
-func writeCertificate(file string, certificate *x509.Certificate) error {
-	text, err := cert.EncodeCertificates(certificate)
+// write takes the result of making a certificate.
+func (p pair) write(certificate, key []byte, err error) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(file, text, 0o600)
+	return errors.Join(os.WriteFile(p.cert, certificate, 0o600), os.WriteFile(p.key, key, 0o600))
 }

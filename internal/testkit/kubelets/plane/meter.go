@@ -16,26 +16,31 @@ const (
 	Administrator Role = "administrator"
 )
 
-// A Meter reads the CPU time and the memory of the processes that ran when it was made.
+// A Meter reads the CPU time and the memory of some processes.
 // Where there is no /proc it sees none.
 type Meter struct {
 	roles map[int]Role
 	used  map[int]float64 // CPU seconds at the last reading
 }
 
-// Meter returns a Meter that counts from now.
-func (p *Plane) Meter(ctx context.Context, nodes []int) (*Meter, error) {
+// NewMeter returns a Meter of this process and the nodes'.
+func NewMeter(nodes []int) *Meter {
 	m := &Meter{roles: map[int]Role{os.Getpid(): Administrator}, used: map[int]float64{}}
 	for _, pid := range nodes {
 		m.roles[pid] = Nodes
 	}
+	return m
+}
+
+// AddTo has a Meter also read the processes that the plane runs now.
+func (p *Plane) AddTo(ctx context.Context, m *Meter) error {
 	for _, process := range p.processes.started {
 		m.roles[process.Pid], m.roles[process.worker()] = process.role, process.role
 	}
 	if p.options.Etcd == "" {
 		status, err := p.keyspaceStatus(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, shard := range status.Shards {
 			for _, replica := range shard.AllReplicas() {
@@ -46,8 +51,7 @@ func (p *Plane) Meter(ctx context.Context, nodes []int) (*Meter, error) {
 			m.roles[router.PID] = Store
 		}
 	}
-	m.Read()
-	return m, nil
+	return nil
 }
 
 // Read returns each role's CPU time since the last call, and its memory.

@@ -1,5 +1,5 @@
 // Package plane runs a Kubernetes control plane on loopback, with TLS on every connection: a store,
-// unmodified apiservers and controller manager, and gateways.
+// unmodified apiservers and controller manager, and gateways. It also prepares one for separate machines.
 package plane
 
 import (
@@ -7,13 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os/exec"
-	"path/filepath"
-	"strconv"
-
-	"k8s.io/client-go/kubernetes"
-	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/host"
 )
@@ -29,31 +23,20 @@ type Options struct {
 	ClusterFile string // for it, without a tls section; by default the standard layout
 	Etcd        string // if set, the program of three etcd clusters that run in Keyspace's place
 	Gateway     string // the gateway's program
-	Direct      string // its --direct, if any
+	Flags
 
-	APIServers, Gateways         int
-	APIServerFlags, GatewayFlags []string
-	Manifests                    []string        // files for `kubectl apply`
-	CPUs                         map[Role]string // lists for taskset
+	APIServers, Gateways int
+	Manifests            []string        // files for `kubectl apply`
+	CPUs                 map[Role]string // lists for taskset
 }
 
-// A Plane is a running control plane. Its methods are not safe for concurrent use, but for NodeTLS.
+// A Plane is a running control plane. Only its Kit is safe for concurrent use.
 type Plane struct {
-	// Admin reaches the last apiserver directly, as a member of system:masters.
-	Admin *kubernetes.Clientset
-	// Fronts are the addresses for nodes: the gateways', or the apiservers' if there is no gateway.
-	Fronts []string
-	// GatewayPages are the URLs under which the gateways serve their metrics and profiles.
-	GatewayPages []string
-
-	options    Options
-	dir        string
-	processes  processes
-	nextPort   int
-	ports      io.Closer
-	authority  *authority
-	proxy      pair // by which a gateway passes on who calls
-	apiservers []string
+	*Kit
+	options   Options
+	processes processes
+	nextPort  int
+	ports     io.Closer
 }
 
 // Start runs all but the controller manager in dir, and waits until they are ready.
@@ -61,12 +44,12 @@ func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 	if err := o.findPrograms(); err != nil {
 		return nil, err
 	}
-	p := &Plane{options: o, dir: dir, processes: processes{dir: dir, cpus: o.CPUs}}
-	if p.authority, err = newAuthority("kubernetes", p.path("ca.crt")); err != nil {
-		return nil, err
-	}
+	p := &Plane{options: o, processes: processes{dir: dir, cpus: o.CPUs}}
 	if p.nextPort, p.ports, err = host.ReservePorts(); err != nil {
 		return nil, err
+	}
+	if p.Kit, err = newKit(Servers{p.takeAddresses(o.APIServers), p.takeAddresses(o.Gateways), o.Flags}, dir); err != nil {
+		return nil, errors.Join(err, p.ports.Close())
 	}
 	storeFlags, err := p.startStore(ctx)
 	if err == nil {
@@ -103,20 +86,13 @@ func (p *Plane) Stop() error {
 	return errors.Join(host.Release(p.keyspaceDir()), p.ports.Close())
 }
 
-// NodeTLS issues a kubelet's certificate.
-func (p *Plane) NodeTLS(node string) (rest.TLSClientConfig, error) {
-	certificate, key, err := p.authority.issue("system:node:"+node, "system:nodes")
-	return rest.TLSClientConfig{CAFile: p.authority.file, CertData: certificate, KeyData: key, ServerName: loopback}, err
+// takeAddresses leaves the next port after each free.
+func (p *Plane) takeAddresses(count int) (taken []Address) {
+	for range count {
+		taken, p.nextPort = append(taken, Address{loopback, p.nextPort}), p.nextPort+2
+	}
+	return taken
 }
-
-func (p *Plane) path(name string) string { return filepath.Join(p.dir, name) }
-
-func (p *Plane) takePort() string {
-	p.nextPort++
-	return strconv.Itoa(p.nextPort - 1)
-}
-
-func (p *Plane) takeAddress() string { return net.JoinHostPort(loopback, p.takePort()) }
 
 // output runs a command to its end.
 func output(ctx context.Context, argv ...string) ([]byte, error) {

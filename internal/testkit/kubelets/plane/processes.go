@@ -28,6 +28,8 @@ const (
 	Controllers Role = "controllers"
 )
 
+func (r Role) numbered(index int) string { return fmt.Sprint(r, "-", index+1) }
+
 type process struct {
 	*os.Process
 	role  Role
@@ -54,7 +56,7 @@ type processes struct {
 }
 
 func (ps *processes) start(role Role, argv ...string) error {
-	log, err := os.Create(filepath.Join(ps.dir, fmt.Sprint(role, "-", len(ps.of(role))+1, ".log")))
+	log, err := os.Create(filepath.Join(ps.dir, role.numbered(len(ps.of(role)))+".log"))
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,9 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
+// storeClient is the client for which `keyspace certs` makes a certificate by default.
+const storeClient = "kube-apiserver"
+
 // startStore returns the flags by which an apiserver reaches the store.
 func (p *Plane) startStore(ctx context.Context) ([]string, error) {
 	if p.options.Etcd != "" {
@@ -29,30 +32,45 @@ func storeTLSFlags(ca string, client pair) []string {
 
 func (p *Plane) keyspaceDir() string { return p.path("keyspace") }
 
-// startKeyspace uses the command line alone, so that it works for other builds too.
-func (p *Plane) startKeyspace(ctx context.Context) (_ []string, err error) {
-	program, file, certs := p.options.Keyspace, p.path("cluster.yaml"), p.path("certs")
+func (k *Kit) clusterFile() string { return k.path("cluster.yaml") }
+
+func (k *Kit) storeCerts() string { return k.path("certs") }
+
+// prepareKeyspace copies a cluster file, if one is given, and adds TLS.
+func (k *Kit) prepareKeyspace(ctx context.Context, program, clusterFile string) (err error) {
 	var layout []byte
-	if p.options.ClusterFile != "" {
-		if layout, err = os.ReadFile(p.options.ClusterFile); err != nil {
-			return nil, err
+	if clusterFile != "" {
+		if layout, err = os.ReadFile(clusterFile); err != nil {
+			return err
 		}
 	}
-	if err := os.WriteFile(file, append(layout, "\ntls: {dir: certs}\n"...), 0o600); err != nil {
+	if err := os.WriteFile(k.clusterFile(), append(layout, "\ntls: {dir: certs}\n"...), 0o600); err != nil {
+		return err
+	}
+	_, err = output(ctx, program, "certs", "--config", k.clusterFile(), "--out", k.storeCerts())
+	return err
+}
+
+// keyspaceFlags returns an apiserver's, given those by which the store's program finds the cluster.
+func (k *Kit) keyspaceFlags(ctx context.Context, program string, cluster ...string) ([]string, error) {
+	flags, err := output(ctx, append([]string{program, "kube-flags"}, cluster...)...)
+	client := trust.Files(k.storeCerts(), trust.Client, storeClient)
+	return append(strings.Fields(string(flags)), storeTLSFlags(client.CA, pair{client.Cert, client.Key})...), err
+}
+
+// startKeyspace uses the command line alone, so that it works for other builds too.
+func (p *Plane) startKeyspace(ctx context.Context) ([]string, error) {
+	program := p.options.Keyspace
+	if err := p.prepareKeyspace(ctx, program, p.options.ClusterFile); err != nil {
 		return nil, err
 	}
-	if _, err := output(ctx, program, "certs", "--config", file, "--out", certs); err != nil {
-		return nil, err
-	}
-	if err := p.processes.start(Store, program, "up", "--config", file, "--dir", p.keyspaceDir(), "--port", "0"); err != nil {
+	if err := p.processes.start(Store, program, "up", "--config", p.clusterFile(), "--dir", p.keyspaceDir(), "--port", "0"); err != nil {
 		return nil, err
 	}
 	if err := p.processes.await(ctx, Store, p.keyspaceReady); err != nil {
 		return nil, err
 	}
-	flags, err := output(ctx, program, "kube-flags", "--dir", p.keyspaceDir())
-	client := trust.Files(certs, trust.Client, "kube-apiserver")
-	return append(strings.Fields(string(flags)), storeTLSFlags(client.CA, pair{client.Cert, client.Key})...), err
+	return p.keyspaceFlags(ctx, program, "--dir", p.keyspaceDir())
 }
 
 func (p *Plane) keyspaceStatus(ctx context.Context) (status adminapi.Status, err error) {
@@ -74,12 +92,12 @@ func (p *Plane) keyspaceReady(ctx context.Context) error {
 
 // startSplitEtcd runs etcd as large operators do: three members each for Events, for Leases and for the rest.
 func (p *Plane) startSplitEtcd(ctx context.Context) ([]string, error) {
-	authority, err := newAuthority("etcd", p.path("etcd-ca.crt"))
+	authority, err := newAuthority("etcd", p.pair("etcd-ca"))
 	if err != nil {
 		return nil, err
 	}
-	files, err := authority.issueFiles(p.path("etcd"), "etcd")
-	if err != nil {
+	files := p.pair("etcd")
+	if err := authority.issueFiles(files, holder{name: "etcd", hosts: []string{loopback}}); err != nil {
 		return nil, err
 	}
 	urls := map[string][]string{}
@@ -95,12 +113,13 @@ func (p *Plane) startSplitEtcd(ctx context.Context) ([]string, error) {
 // startEtcd runs three members with default settings, but for the largest quota that etcd recommends.
 func (p *Plane) startEtcd(ctx context.Context, cluster, ca string, files pair) (urls []string, err error) {
 	var members []string
-	for i := range 3 {
-		members = append(members, fmt.Sprint(cluster, "-", i+1, "=https://", p.takeAddress()))
+	addresses := p.takeAddresses(3)
+	for i, address := range addresses {
+		members = append(members, fmt.Sprint(cluster, "-", i+1, "=https://", address.Next()))
 	}
-	for _, member := range members {
+	for i, member := range members {
 		name, peer, _ := strings.Cut(member, "=")
-		url := "https://" + p.takeAddress()
+		url := "https://" + addresses[i].String()
 		urls = append(urls, url)
 		if err := p.processes.start(Store, p.options.Etcd, "--name", name, "--data-dir", p.path(name), "--log-level", "error",
 			"--quota-backend-bytes", fmt.Sprint(8<<30), "--initial-cluster", strings.Join(members, ","),

@@ -1,0 +1,122 @@
+package plane
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/clientcmd"
+	clientcmdapi "k8s.io/client-go/tools/clientcmd/api"
+)
+
+// An Address is where a server listens. A gateway has its pages on the next port, and so has the controller manager beside the last apiserver.
+type Address struct {
+	Host string
+	Port int
+}
+
+// ParseAddress reads HOST:PORT.
+func ParseAddress(text string) (Address, error) {
+	host, digits, _ := net.SplitHostPort(text) // which leaves both empty if it fails
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || host == "" || port == 0 {
+		return Address{}, fmt.Errorf("%q is not HOST:PORT", text)
+	}
+	return Address{host, int(port)}, nil
+}
+
+func (a Address) String() string { return net.JoinHostPort(a.Host, strconv.Itoa(a.Port)) }
+
+// Next returns the next port on the same host.
+func (a Address) Next() Address { return Address{a.Host, a.Port + 1} }
+
+// Servers say where a control plane runs, and with which flags.
+type Servers struct {
+	APIServers, Gateways []Address
+	Flags
+}
+
+// Flags are those of the servers that a drill lets its user choose.
+type Flags struct {
+	Direct                       string // the gateways' --direct, if any
+	APIServerFlags, GatewayFlags []string
+}
+
+// A Kit is a directory with the certificates that kubeadm would make for some Servers, and an administrator's kubeconfig. It is safe for concurrent use.
+type Kit struct {
+	Servers
+	dir       string
+	authority *authority
+}
+
+func newKit(servers Servers, dir string) (_ *Kit, err error) {
+	k := &Kit{Servers: servers, dir: dir}
+	if k.authority, err = newAuthority("kubernetes", k.pair("ca")); err != nil {
+		return nil, err
+	}
+	proxies, err := newAuthority("front-proxy", k.pair("front-proxy-ca"))
+	if err != nil {
+		return nil, err
+	}
+	hosts := []string{loopback}
+	for _, address := range slices.Concat(k.APIServers, k.Gateways) {
+		hosts = append(hosts, address.Host)
+	}
+	admin := k.adminTLS()
+	return k, errors.Join(
+		proxies.issueFiles(k.pair("front-proxy-client"), holder{name: "front-proxy-client"}),
+		k.authority.issueFiles(k.pair("admin"), holder{name: "admin", groups: []string{"system:masters"}}),
+		k.authority.issueFiles(k.pair("server"), holder{name: "server", hosts: hosts}),
+		clientcmd.WriteToFile(clientcmdapi.Config{
+			Clusters:       map[string]*clientcmdapi.Cluster{"drill": {Server: "https://" + k.lastAPIServer().String(), CertificateAuthority: filepath.Base(admin.CAFile)}},
+			AuthInfos:      map[string]*clientcmdapi.AuthInfo{"admin": {ClientCertificate: filepath.Base(admin.CertFile), ClientKey: filepath.Base(admin.KeyFile)}},
+			Contexts:       map[string]*clientcmdapi.Context{"drill": {Cluster: "drill", AuthInfo: "admin"}},
+			CurrentContext: "drill",
+		}, k.kubeconfig()),
+	)
+}
+
+// lastAPIServer is the controller manager's, since a fault strikes the first.
+func (k *Kit) lastAPIServer() Address { return k.APIServers[len(k.APIServers)-1] }
+
+// Fronts returns the addresses for nodes: the gateways', or the apiservers' if there is no gateway.
+func (k *Kit) Fronts() (fronts []string) {
+	addresses := k.Gateways
+	if len(addresses) == 0 {
+		addresses = k.APIServers
+	}
+	for _, address := range addresses {
+		fronts = append(fronts, address.String())
+	}
+	return fronts
+}
+
+// Admin reaches an apiserver directly, as a member of system:masters.
+func (k *Kit) Admin(apiserver Address) (*kubernetes.Clientset, error) {
+	return kubernetes.NewForConfig(&rest.Config{
+		Host: "https://" + apiserver.String(), TLSClientConfig: k.adminTLS(), QPS: -1, DisableCompression: true,
+		ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf},
+	})
+}
+
+// NodeTLS issues a kubelet's certificate.
+func (k *Kit) NodeTLS(node string) (rest.TLSClientConfig, error) {
+	certificate, key, err := k.authority.issue(holder{name: "system:node:" + node, groups: []string{"system:nodes"}})
+	return rest.TLSClientConfig{CAFile: k.authority.file, CertData: certificate, KeyData: key, ServerName: loopback}, err
+}
+
+func (k *Kit) adminTLS() rest.TLSClientConfig {
+	return rest.TLSClientConfig{CAFile: k.authority.file, CertFile: k.pair("admin").cert, KeyFile: k.pair("admin").key}
+}
+
+func (k *Kit) path(name string) string { return filepath.Join(k.dir, name) }
+
+func (k *Kit) pair(name string) pair { return pair{k.path(name + ".crt"), k.path(name + ".key")} }
+
+func (k *Kit) kubeconfig() string { return k.path("kubeconfig") }
