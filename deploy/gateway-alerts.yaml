@@ -50,7 +50,7 @@ groups:
 
       - alert: KeyspaceGatewayNotDirect
         expr: |
-          keyspace_gateway_direct == 0
+          keyspace_gateway_direct{write=~"create events|patch events|update leases"} == 0
         for: 5m
         labels: {severity: ticket}
         annotations:

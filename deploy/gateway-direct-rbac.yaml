@@ -20,7 +20,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata: {name: keyspace-gateway-probes, namespace: kube-public}
 rules:
-  - {apiGroups: [""], resources: [events], verbs: [create, patch, delete]}
+  - {apiGroups: ["", events.k8s.io], resources: [events], verbs: [create, patch, delete]}
   - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create, update, delete]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1

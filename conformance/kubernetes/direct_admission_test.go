@@ -113,7 +113,7 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		}
 	})
 	t.Run("RevokedRole", func(t *testing.T) {
-		restart(t, "does not let every node", "--authorization-mode=RBAC")
+		restart(t, "does not let every node update leases", "--authorization-mode=RBAC")
 		d.awaitWays(t, refused, refused)
 		d.run(t, "create clusterrolebinding one --clusterrole system:node --user system:node:"+directNode)
 		d.awaitWays(t, "forwarded", "forwarded")

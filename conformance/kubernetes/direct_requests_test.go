@@ -10,6 +10,7 @@ import (
 
 	coordination "k8s.io/api/coordination/v1"
 	core "k8s.io/api/core/v1"
+	events "k8s.io/api/events/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -21,6 +22,7 @@ import (
 type generator struct {
 	*rand.Rand
 	storedLease func(name string) *coordination.Lease
+	series      bool // most Events are written in events.k8s.io
 }
 
 type generated struct {
@@ -44,6 +46,9 @@ func mostly[T any](g generator, times int, usual T, others ...T) T {
 
 func (g generator) request() generated {
 	r := oneOf(g, g.createEvent, g.patchEvent, g.updateLease)()
+	if g.series {
+		r = oneOf(g, r, g.createSeries(), g.patchSeries(), g.updateLease())
+	}
 	r.caller = mostly(g, 16, r.caller, "a", "b", "no group", "no prefix", "no name", "nobody")
 	r.path += mostly(g, 16, oneOf(g, "", "?timeout=10s"), "/", "/status", "?dryRun=All", "?timeout=10s&dryRun=All", "?fieldManager=other", "?timeout=soon", "?fieldValidation=Strict")
 	r.header.Set("User-Agent", mostly(g, 24, "kubelet/v1.34.3 (linux/amd64)", "other", "/", "küb", strings.Repeat("k", 200)))
@@ -109,6 +114,39 @@ func (g generator) patchEvent() generated {
 		`{}`, `null`, `[]`, `{"count":1}`, `{"count":2}`, `{"count":0}`, `{"count":-1}`, `{"count":null}`, `{"count":"2"}`, `{"count":2.0}`, `{"count":3000000000}`, `{"Count":4}`,
 		`{"count":5,"count":6}`, `{"message":"\ud800"}`, `{"lastTimestamp":"2024-01-01T00:00:00.5Z"}`, `{"lastTimestamp":"2024-01-01T05:00:00+02:00"}`, `{"lastTimestamp":"soon"}`,
 		`{"reason":"Other"}`, `{"count":7,"metadata":{"resourceVersion":"1"}}`, `{"involvedObject":{"namespace":"other"}}`))
+	return r
+}
+
+func inEventsGroup(r generated) generated {
+	r.path = strings.Replace(r.path, "/api/", "/apis/events.k8s.io/", 1)
+	return r
+}
+
+func (g generator) createSeries() generated {
+	r, namespace, name := g.eventTarget(http.MethodPost)
+	word := func() string {
+		return mostly(g, 16, "Binding", "", "größer", strings.Repeat("w", 128), strings.Repeat("ö", 65))
+	}
+	e := &events.Event{
+		ObjectMeta: metav1.ObjectMeta{Name: name, Namespace: oneOf(g, namespace, "")}, EventTime: metav1.NewMicroTime(g.time()),
+		Regarding:           core.ObjectReference{Kind: "Pod", Namespace: mostly(g, 12, namespace, "", "other"), Name: "web"},
+		ReportingController: mostly(g, 12, "example.com/agent", "", "not valid"), ReportingInstance: word(), Action: word(), Reason: word(),
+		Note: g.text(), Type: mostly(g, 8, "Normal", "Warning", "", "Odd"),
+	}
+	mostly(g, 4, func() {},
+		func() { e.Related = &e.Regarding }, func() { e.Related = new(core.ObjectReference) }, func() { e.EventTime = metav1.MicroTime{} },
+		func() { e.Series = &events.EventSeries{Count: oneOf[int32](g, 1, 2), LastObservedTime: e.EventTime} },
+		func() { e.DeprecatedCount = 1 }, func() { e.DeprecatedSource.Host = "a" }, func() { e.DeprecatedLastTimestamp = metav1.Unix(5, 0) },
+	)()
+	g.disturb(&e.ObjectMeta)
+	return g.encode(inEventsGroup(r), e, events.SchemeGroupVersion)
+}
+
+func (g generator) patchSeries() generated {
+	r := inEventsGroup(g.patchEvent())
+	r.body = []byte(mostly(g, 4, fmt.Sprintf(`{"series":{"count":%d,"lastObservedTime":%q}}`, 1+g.IntN(9), g.time().Format(metav1.RFC3339Micro)),
+		string(r.body), `{"series":null}`, `{"series":{}}`, `{"series":{"count":3}}`, `{"series":{"count":4,"lastObservedTime":null}}`, `{"note":"other"}`,
+		`{"series":{"count":5,"lastObservedTime":"2024-01-01T05:00:00.000001+02:00"}}`, `{"series":{"count":6,"lastObservedTime":"2024-01-01T05:00:00Z"}}`))
 	return r
 }
 

@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,18 @@ func (d *directTest) sameAsAnAPIServer(t *testing.T) {
 		must(t, err)
 		p.callers[name] = client
 	}
+	p.compare()
+	d.run(t, "create clusterrole series --verb create,patch --resource events.events.k8s.io")
+	d.run(t, "create clusterrolebinding series --clusterrole series --group system:nodes")
+	eventually(t, patience, "direct writes in events.k8s.io", func() bool {
+		return strings.Count(page(d.gateway.metricsURL), ` events.events.k8s.io"} 1`) == 2
+	})
+	p.series = true
+	p.compare()
+}
+
+func (p *player) compare() {
+	t, d := p.t, p.directTest
 	straight := p.play(d.plane.apiservers[0])
 	events, leases := d.gateway.answered(t, "event"), d.gateway.answered(t, "lease")
 	through := p.play(d.gateway.url)
@@ -65,6 +78,7 @@ type player struct {
 	t            *testing.T
 	keys, events *clientv3.Client
 	callers      map[string]*http.Client
+	series       bool // is the generator's
 }
 
 // play records each request with its reply and what is then stored, and at last what watches have seen.
@@ -84,7 +98,7 @@ func (p *player) play(server string) (record []string) {
 	must(t, err)
 	defer leases.Stop()
 
-	g := generator{rand.New(rand.NewPCG(*directSeed, 0)), p.storedLease}
+	g := generator{rand.New(rand.NewPCG(*directSeed, 0)), p.storedLease, p.series}
 	for range *directRequests {
 		r, to := g.request(), server
 		switch g.IntN(16) { // these leave the gateway with a stale copy
@@ -161,8 +175,8 @@ func (p *player) send(server string, r generated) string {
 	return record
 }
 
-// The last pattern is for errors that quote the object.
-var drawn = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|"resourceVersion":"\d+"|\\"(resourceVersion|creationTimestamp|time)\\+":\\+"[^"]+`)
+// The last two patterns are for errors that quote the object. Its managers are in the order of their times there, and are compared where it is stored.
+var drawn = regexp.MustCompile(`[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|"resourceVersion":"\d+"|\\"(resourceVersion|creationTimestamp)\\+":\\+"[^"]+|\\"managedFields\\+":\[[^]]*`)
 
 // describe leaves out what differs from run to run: the values of UIDs, revisions and the server's times, and the order that those give.
 func describe(object runtime.Object) string {

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -61,7 +62,7 @@ type Options struct {
 	Settings
 	APIServers []*upstream.Server
 	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
-	Probe func(context.Context, *upstream.Server, Resource) error
+	Probe func(context.Context, *upstream.Server, schema.GroupResource) error
 	Log   *slog.Logger
 }
 
@@ -138,8 +139,10 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 		case fmt.Sprint(err) == reported[op]:
 		case err == nil:
 			log.Info("writing directly", "write", op)
-		default:
+		case op.OfKubelets():
 			log.Warn("forwarding, in spite of --direct", "write", op, "because", err)
+		default:
+			log.Info("forwarding", "write", op, "because", err)
 		}
 		reported[op] = fmt.Sprint(err)
 	}

@@ -17,7 +17,7 @@ func TestOnlyComparedReleasesPass(t *testing.T) {
 		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "34"}: true,
 		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "33"}: false,
 		{Major: "1", Minor: "35", EmulationMajor: "1", EmulationMinor: "34"}: false,
-		{Major: "1", Minor: "35"}: false,
+		{Major: "1", Minor: "99"}: false,
 		{}:                        false,
 	} {
 		if err := checkVersion(v); (err == nil) != want || err != nil && !objects(err) {

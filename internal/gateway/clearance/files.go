@@ -76,7 +76,7 @@ func (r *rules) audits(op Op, node user.Info, namespace, name string) bool {
 	if r.audit == nil {
 		return r.err != nil
 	}
-	resource := op.Resource().withGroup()
+	resource := op.API()
 	return r.audit.EvaluatePolicyRule(authorizer.AttributesRecord{
 		User: &user.DefaultInfo{Name: node.GetName(), Groups: append(slices.Clip(node.GetGroups()), user.AllAuthenticated)},
 		Verb: ops[op].verb, ResourceRequest: true, APIGroup: resource.Group, APIVersion: "v1", Resource: resource.Resource, Namespace: namespace, Name: name,

@@ -15,6 +15,7 @@ import (
 	authorization "k8s.io/api/authorization/v1"
 	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/version"
 	"k8s.io/apiserver/pkg/authentication/user"
 
@@ -26,7 +27,7 @@ import (
 const NodePrefix = "system:node:"
 
 // Compared has the releases of Kubernetes with which TestDirect, in conformance/kubernetes, has passed.
-var Compared = []string{"1.31", "1.32", "1.33", "1.34"}
+var Compared = []string{"1.31", "1.32", "1.33", "1.34", "1.35", "1.36", "1.37"}
 
 const (
 	probeEvery   = time.Minute
@@ -81,8 +82,8 @@ func (i *inspector) follow(ctx context.Context) error {
 		return err
 	}
 	probes.Go(func() { i.keepReadingPlugins(ctx) })
-	for _, resource := range i.options.Resources {
-		probes.Go(func() { i.keepProbing(ctx, resource) })
+	for _, op := range slices.CompactFunc(slices.Clone(i.ops), func(a, b Op) bool { return a.API() == b.API() }) {
+		probes.Go(func() { i.keepProbing(ctx, op.API()) })
 	}
 	for err == nil && pause.For(ctx, askEvery) {
 		err = i.ask(ctx)
@@ -127,9 +128,9 @@ func checkVersion(v version.Info) error {
 // checkPermission asks about a node and a namespace whose names nobody can have known. Authorizers other than webhooks
 // only ever grant, so what they let this node do, they let every node do, in every namespace. One question thus stands for all the nodes'.
 func (i *inspector) checkPermission(ctx context.Context, op Op) error {
-	name, resource := "keyspace-gateway-"+strings.ToLower(rand.Text()), op.Resource().withGroup()
+	name, resource := "keyspace-gateway-"+strings.ToLower(rand.Text()), op.API()
 	about := authorization.ResourceAttributes{Verb: ops[op].verb, Group: resource.Group, Version: "v1", Resource: resource.Resource, Namespace: name}
-	if op != CreateEvent {
+	if !op.Creates() {
 		about.Name = name
 	}
 	if op == UpdateLease {
@@ -148,13 +149,13 @@ func (i *inspector) checkPermission(ctx context.Context, op Op) error {
 	return err
 }
 
-func (i *inspector) keepProbing(ctx context.Context, resource Resource) {
+func (i *inspector) keepProbing(ctx context.Context, api schema.GroupResource) {
 	for retry := askEvery / 4; ctx.Err() == nil; {
 		began := time.Now()
-		err := i.probe(ctx, resource)
+		err := i.probe(ctx, api)
 		i.mu.Lock()
 		for op := range opCount {
-			if op.Resource() == resource {
+			if op.API() == api {
 				i.probed[op].learn(began, err)
 			}
 		}
@@ -169,11 +170,11 @@ func (i *inspector) keepProbing(ctx context.Context, resource Resource) {
 }
 
 // probe looks for plugins last, since one shows only after a request has passed it.
-func (i *inspector) probe(ctx context.Context, resource Resource) error {
+func (i *inspector) probe(ctx context.Context, api schema.GroupResource) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	stored := i.options.Probe(ctx, i.server, resource)
-	return errors.Join(stored, i.readPlugins(ctx).check(resource, i.options.NodeAuthorizerFirst))
+	stored := i.options.Probe(ctx, i.server, api)
+	return errors.Join(stored, i.readPlugins(ctx).check(Resource(api.Resource), i.options.NodeAuthorizerFirst))
 }
 
 // keepReadingPlugins is for authorizers, which an apiserver can change without a restart.

@@ -19,6 +19,7 @@ import (
 
 const (
 	corePath   = "/api/v1/namespaces/"
+	seriesPath = "/apis/events.k8s.io/v1/namespaces/"
 	leasesPath = "/apis/coordination.k8s.io/v1/namespaces/"
 )
 
@@ -37,13 +38,18 @@ func targetOf(user, method, path string) (t target, ok bool) {
 	if name, ok := strings.CutPrefix(path, leasesPath+core.NamespaceNodeLease+"/leases/"); ok {
 		return target{clearance.UpdateLease, core.NamespaceNodeLease, name}, method == http.MethodPut && name == node && !strings.Contains(name, "/")
 	}
+	create, patch := clearance.CreateEvent, clearance.PatchEvent
 	rest, ok := strings.CutPrefix(path, corePath)
+	if !ok {
+		create, patch = clearance.CreateSeries, clearance.PatchSeries
+		rest, ok = strings.CutPrefix(path, seriesPath)
+	}
 	namespace, rest, _ := strings.Cut(rest, "/")
 	if method == http.MethodPost {
-		return target{clearance.CreateEvent, namespace, ""}, ok && rest == "events"
+		return target{create, namespace, ""}, ok && rest == "events"
 	}
 	name, named := strings.CutPrefix(rest, "events/")
-	return target{clearance.PatchEvent, namespace, name}, ok && named && method == http.MethodPatch && name != "" && !strings.Contains(name, "/")
+	return target{patch, namespace, name}, ok && named && method == http.MethodPatch && name != "" && !strings.Contains(name, "/")
 }
 
 // plainQuery allows only a timeout, and none that is shorter than a call to the store may take. A kubelet's is 10 s.
@@ -93,7 +99,7 @@ func (w *write) reply(revision int64) {
 	if w.json {
 		contentType = runtime.ContentTypeJSON
 	}
-	if a.Status = http.StatusOK; w.op == clearance.CreateEvent {
+	if a.Status = http.StatusOK; w.op.Creates() {
 		a.Status = http.StatusCreated
 	}
 	a.Body = w.result.AppendReply(a.Body[:0], revision, w.json)

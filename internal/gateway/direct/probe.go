@@ -13,8 +13,10 @@ import (
 
 	coordination "k8s.io/api/coordination/v1"
 	core "k8s.io/api/core/v1"
+	events "k8s.io/api/events/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
 
 	"example.com/keyspace.git/internal/gateway/clearance"
@@ -40,16 +42,19 @@ type probe struct {
 	ttlLease int64
 }
 
-func (d *Writer) probe(ctx context.Context, server *upstream.Server, resource clearance.Resource) error {
-	p := &probe{server: server, table: d.tables[resource], collection: corePath, name: "keyspace-gateway-" + strings.ToLower(rand.Text())}
+func (d *Writer) probe(ctx context.Context, server *upstream.Server, api schema.GroupResource) error {
+	p := &probe{server: server, table: d.tables[clearance.Resource(api.Resource)], collection: corePath, name: "keyspace-gateway-" + strings.ToLower(rand.Text())}
 	run := p.event
-	if resource == clearance.Leases {
+	switch api.Group {
+	case coordination.GroupName:
 		p.collection, run = leasesPath, p.lease
+	case events.GroupName:
+		p.collection, run = seriesPath, p.series
 	}
-	p.collection += probeNamespace + "/" + string(resource)
+	p.collection += probeNamespace + "/" + api.Resource
 	defer p.cleanUp(ctx)
 	if err := run(ctx); err != nil {
-		return fmt.Errorf("probe how it stores %s: %w", resource, err)
+		return fmt.Errorf("probe how it stores %s: %w", api, err)
 	}
 	return d.learnTTL(p.table.shard, p.ttlLease)
 }
@@ -84,6 +89,18 @@ func (p *probe) event(ctx context.Context) error {
 		return err
 	}
 	return p.compare(ctx, clearance.PatchEvent, http.MethodPatch, string(types.StrategicMergePatchType), map[string]int{"count": 2})
+}
+
+func (p *probe) series(ctx context.Context) error {
+	if err := p.compare(ctx, clearance.CreateSeries, http.MethodPost, runtime.ContentTypeJSON, &events.Event{
+		TypeMeta: metav1.TypeMeta{APIVersion: events.SchemeGroupVersion.String(), Kind: "Event"}, ObjectMeta: metav1.ObjectMeta{Name: p.name},
+		Regarding: core.ObjectReference{Namespace: probeNamespace, Name: p.name}, ReportingController: upstream.UserAgent, ReportingInstance: p.name,
+		Type: core.EventTypeNormal, Reason: "Probe", Action: "Probe", EventTime: metav1.NowMicro(),
+	}); err != nil {
+		return err
+	}
+	return p.compare(ctx, clearance.PatchSeries, http.MethodPatch, string(types.StrategicMergePatchType),
+		map[string]events.EventSeries{"series": {Count: 2, LastObservedTime: metav1.NowMicro()}})
 }
 
 func (p *probe) lease(ctx context.Context) error {
@@ -125,7 +142,7 @@ func (p *probe) compare(ctx context.Context, op clearance.Op, method, contentTyp
 		return differs
 	}
 	now := theirs.ManagedFields[0].Time
-	if op == clearance.CreateEvent && !now.Equal(&theirs.CreationTimestamp) {
+	if op.Creates() && !now.Equal(&theirs.CreationTimestamp) {
 		return errors.New("its clock passed into the next second during the write")
 	}
 	write, ok := apply(op, objects.Request{Namespace: probeNamespace, Name: p.name, ContentType: contentType, UserAgent: upstream.UserAgent, Body: body, Now: now.Time}, old)

@@ -37,7 +37,7 @@ type write struct {
 func (d *Writer) Write(r Request, body []byte, done func(Outcome, apicall.Answer)) {
 	w := &write{Request: r, table: d.tables[r.op.Resource()], body: body, done: done}
 	var old store.Copy
-	if r.op != clearance.CreateEvent {
+	if !r.op.Creates() {
 		w.key = w.table.key(r.namespace, r.name)
 		if old, w.remembered = w.table.copies.take(w.key); !w.remembered {
 			w.table.shard.Peek(w.key, w.peeked)
@@ -97,6 +97,10 @@ func apply(op clearance.Op, r objects.Request, old store.Copy) (objects.Write, b
 		return objects.CreateEvent(r)
 	case clearance.PatchEvent:
 		return objects.PatchEvent(r, old.Value)
+	case clearance.CreateSeries:
+		return objects.CreateSeries(r)
+	case clearance.PatchSeries:
+		return objects.PatchSeries(r, old.Value)
 	default:
 		return objects.UpdateLease(r, old.Value, old.Revision)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/types"
 	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
 	kjson "sigs.k8s.io/json"
 )
@@ -26,6 +27,12 @@ func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
 		return decodeJSON(r.Body, into) && into.GetObjectKind().GroupVersionKind() == kind
 	}
 	return false
+}
+
+// decodePatch reads a patch of the kinds that merge their fields into the object.
+func (r Request) decodePatch(into any) bool {
+	kind := types.PatchType(r.ContentType)
+	return (kind == types.StrategicMergePatchType || kind == types.MergePatchType) && decodeJSON(r.Body, into)
 }
 
 // decodeProtobuf takes only what it would encode again byte for byte, so it drops no field that a later Kubernetes knows.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"strconv"
 	"strings"
-	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
 )
@@ -22,7 +21,7 @@ func UpdateLease(r Request, stored []byte, storedRevision int64) (Write, bool) {
 		return Write{}, false
 	}
 	renewed, fields := lease.Spec.RenewTime, r.soleFields(leaseKind, old.ManagedFields)
-	if renewed == nil || old.Spec.RenewTime == nil || renewed.Equal(old.Spec.RenewTime) || !ordinary(renewed.Time) || renewed.Nanosecond()%int(time.Microsecond) != 0 ||
+	if renewed == nil || old.Spec.RenewTime == nil || renewed.Equal(old.Spec.RenewTime) || !exact(*renewed) ||
 		!strings.HasSuffix(fields, `"f:renewTime":{}}}`) || !json.Valid([]byte(fields)) { // it is the last field of the last part, spec
 		return Write{}, false
 	}

@@ -1,6 +1,8 @@
 package objects
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -11,6 +13,26 @@ import (
 // The apiserver records which manager set each field of an object, by comparing the old and the new object field by field.
 // That takes several times as long as all else here. But while an object has a single manager, the result is one entry, which
 // has every field that the manager has set and the time of its last change. The tests compare this with Kubernetes' own code.
+
+// A fieldSet is the fields of an entry, which must be added in the order of their names. Each has a comma before it.
+type fieldSet []byte
+
+func (s fieldSet) with(present bool, field string) fieldSet {
+	if !present {
+		return s
+	}
+	return append(append(s, ','), field...)
+}
+
+// withAnnotations takes valid names, which need no escapes.
+func (s fieldSet) withAnnotations(annotations map[string]string) fieldSet {
+	if len(annotations) == 0 {
+		return s
+	}
+	return s.with(true, `"f:metadata":{"f:annotations":{".":{},"f:`+strings.Join(slices.Sorted(maps.Keys(annotations)), `":{},"f:`)+`":{}}}`)
+}
+
+func (s fieldSet) String() string { return "{" + string(s[1:]) + "}" }
 
 // manager returns the name under which the apiserver records the caller, or "" if it would first clean that up.
 func (r Request) manager() string {

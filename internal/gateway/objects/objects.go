@@ -11,6 +11,7 @@ import (
 
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
+	eventsv1 "k8s.io/api/events/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -21,8 +22,9 @@ import (
 const MaxBytes = 32 << 10
 
 var (
-	eventKind = corev1.SchemeGroupVersion.WithKind("Event")
-	leaseKind = coordinationv1.SchemeGroupVersion.WithKind("Lease")
+	eventKind  = corev1.SchemeGroupVersion.WithKind("Event")
+	seriesKind = eventsv1.SchemeGroupVersion.WithKind("Event")
+	leaseKind  = coordinationv1.SchemeGroupVersion.WithKind("Lease")
 )
 
 // A Request is a write with no options in its query.
@@ -38,7 +40,7 @@ type Write struct {
 	Name  string
 	Value []byte // before any encryption
 
-	kind *schema.GroupVersionKind
+	kind *schema.GroupVersionKind // of the request
 }
 
 type object interface {
@@ -51,25 +53,37 @@ type object interface {
 
 func newWrite(kind *schema.GroupVersionKind, o object) (Write, bool) {
 	o.SetResourceVersion("")
-	return Write{Name: o.GetName(), Value: appendProtobuf(nil, *kind, o), kind: kind}, true
+	storedKind := *kind
+	if kind == &seriesKind {
+		storedKind = eventKind
+	}
+	return Write{Name: o.GetName(), Value: appendProtobuf(nil, storedKind, o), kind: kind}, true
 }
 
 // AppendReply appends the body of the answer to a write that was stored at a revision.
 func (w Write) AppendReply(b []byte, revision int64, json bool) []byte {
-	stored := objectIn(w.Value)
-	if json {
-		var o object = new(corev1.Event)
-		if w.kind == &leaseKind {
-			o = new(coordinationv1.Lease)
-		}
-		utilruntime.Must(o.Unmarshal(stored)) // it was made here
-		o.SetResourceVersion(strconv.FormatInt(revision, 10))
-		return appendJSON(b, *w.kind, o)
+	switch {
+	case json:
+		return appendJSON(b, *w.kind, w.objectAt(revision))
+	case w.kind == &seriesKind:
+		return appendProtobuf(b, *w.kind, w.objectAt(revision))
 	}
-	bench := workbenches.Get().(*workbench)
+	stored, bench := objectIn(w.Value), workbenches.Get().(*workbench)
 	defer bench.clear()
 	meta := bench.with(stored.field(objectMeta), metaVersion, bench.keep(strconv.AppendInt(bench.bytes, revision, 10)))
 	return appendStored(b, w.Value, bench.with(stored, objectMeta, meta))
+}
+
+func (w Write) objectAt(revision int64) object {
+	var o object = new(corev1.Event)
+	if w.kind == &leaseKind {
+		o = new(coordinationv1.Lease)
+	}
+	utilruntime.Must(o.Unmarshal(objectIn(w.Value))) // it was made here
+	if o.SetResourceVersion(strconv.FormatInt(revision, 10)); w.kind == &seriesKind {
+		return asSeries(o.(*corev1.Event))
+	}
+	return o
 }
 
 // wholeSeconds returns a time as it is stored.

@@ -32,10 +32,8 @@ func must[T any](v T, err error) T {
 }
 
 func kindOf(o runtime.Object) schema.GroupVersionKind {
-	if _, ok := o.(*corev1.Event); ok {
-		return eventKind
-	}
-	return leaseKind
+	kinds, _, err := scheme.Scheme.ObjectKinds(o)
+	return must(kinds, err)[0]
 }
 
 func encode(mediaType string, o runtime.Object) []byte {

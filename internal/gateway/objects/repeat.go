@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/types"
 )
 
 // PatchEvent takes the patch by which client-go repeats an Event: a new count, time and message.
@@ -22,7 +21,8 @@ func PatchEvent(r Request, stored []byte) (Write, bool) {
 
 // PatchOwnEvent is PatchEvent for the Value of an earlier Write of that Event, which it need not decode.
 //
-// Every such value is a plain Event with one manager, who has exactly the fields that are set. A patch that is taken
+// Every such value has one manager, who has exactly the fields that are set. It is a plain Event if that manager wrote v1.
+// A patch that is taken
 // changes only fields that are set, and leaves them set, so that stays true, and of the manager's entry only the time changes.
 func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
 	w := workbenches.Get().(*workbench)
@@ -38,7 +38,8 @@ func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
 		}
 	}
 	managed := meta.field(metaManaged)
-	if !ok || len(event) > MaxBytes || bytes.Equal(event, old) || string(managed.field(managedManager)) != r.manager() {
+	if !ok || len(event) > MaxBytes || bytes.Equal(event, old) || string(managed.field(managedManager)) != r.manager() ||
+		string(managed.field(managedVersion)) != eventKind.Version {
 		return Write{}, false
 	}
 	meta = w.with(meta, metaManaged, w.with(managed, managedTime, w.time(wholeSeconds(r.Now))))
@@ -68,8 +69,7 @@ func (r Request) repetition(w *workbench, oldCount int32) (changes [3]change, ok
 	}
 	patch.count, patch.last, patch.message = oldCount, noText, noText
 	patch.Count, patch.LastTimestamp, patch.Message = &patch.count, &patch.last, &patch.message // so that a null shows
-	if kind := types.PatchType(r.ContentType); kind != types.StrategicMergePatchType && kind != types.MergePatchType ||
-		!decodeJSON(r.Body, &patch) || patch.Count == nil || patch.LastTimestamp == nil || patch.Message == nil {
+	if !r.decodePatch(&patch) || patch.Count == nil || patch.LastTimestamp == nil || patch.Message == nil {
 		return changes, false
 	}
 	if patch.count != oldCount {

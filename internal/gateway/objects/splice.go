@@ -10,11 +10,11 @@ import (
 
 // The numbers of fields in Kubernetes' generated.proto files.
 const (
-	envelopeObject                      = 2
-	objectMeta                          = 1
-	metaVersion, metaManaged            = 6, 17
-	managedManager, managedTime         = 1, 4
-	eventMessage, eventLast, eventCount = 4, 7, 8
+	envelopeObject                              = 2
+	objectMeta                                  = 1
+	metaVersion, metaManaged                    = 6, 17
+	managedManager, managedVersion, managedTime = 1, 3, 4
+	eventMessage, eventLast, eventCount         = 4, 7, 8
 )
 
 // A message is protobuf as Kubernetes' generated code writes it: well formed, and with each field that is no pointer or list, even if that is empty.
