@@ -109,7 +109,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 		return nil, err
 	}
 	if writer != nil {
-		go g.handler.directEvents.FollowLag(ctx, g.front.Loops.Lag)
+		go g.handler.directEvents.FollowLag(ctx, func() time.Duration { return max(g.front.Loops.Lag(), writer.EventLag()) })
 	}
 	go g.reload(ctx)
 	go g.beat(ctx)

@@ -8,6 +8,7 @@ package direct
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/gateway/clearance"
@@ -54,6 +55,14 @@ func Start(ctx context.Context, o Options, apiservers []*upstream.Server, copyBy
 	go o.Trust.Watch(ctx, log)
 	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers, Probe: d.probe, Log: log})
 	return d, err
+}
+
+// EventLag is the Lag of the Events' shard.
+func (d *Writer) EventLag() time.Duration {
+	if t := d.tables[clearance.Events]; t != nil {
+		return t.shard.Lag()
+	}
+	return 0
 }
 
 // A Request is one that may be written directly, as far as its head tells.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,14 +37,16 @@ var (
 
 // A Shard is safe for concurrent use. Its methods that take a function never wait. They call it once, perhaps before they return, and it must not wait either.
 type Shard struct {
-	routers []router
-	ttl     ttlLeases
+	routers   []router
+	ttl       ttlLeases
+	finishers finishers
 }
 
 // Open keeps a connection to each of the endpoints until ctx ends. config is nil for plaintext.
 func Open(ctx context.Context, endpoints []string, config *tls.Config, log *slog.Logger) *Shard {
 	s := &Shard{routers: make([]router, len(endpoints))}
 	s.ttl.grant = s.grant
+	s.finishers.start(ctx, (runtime.GOMAXPROCS(0)+1)/2)
 	for i, address := range endpoints {
 		go s.routers[i].keepOpen(ctx, address, config, log)
 	}
@@ -60,7 +63,7 @@ type Copy struct {
 func (s *Shard) Peek(key string, done func(Copy, error)) {
 	s.call(pb.KV_Range_FullMethodName, rangeOf(key, true), func(reply []byte, err error) {
 		found, _, err := copyIn(reply, err)
-		done(found, beforeAnyWrite(err))
+		s.finishers.add(func() { done(found, beforeAnyWrite(err)) })
 	})
 }
 
@@ -114,7 +117,10 @@ func (s *Shard) swap(key string, expected, lease int64, value []byte, done func(
 	request := requests.Get().(*[]byte)
 	defer requests.Put(request)
 	*request = etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append((*request)[:0], func(b []byte) []byte { return append(b, value...) })
-	s.call(pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) { done(swappedAt(reply, s.ttl.learn(lease, err))) })
+	s.call(pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) {
+		revision, err := swappedAt(reply, s.ttl.learn(lease, err))
+		s.finishers.add(func() { done(revision, err) })
+	})
 }
 
 func swappedAt(reply []byte, failure error) (revision int64, _ error) {
