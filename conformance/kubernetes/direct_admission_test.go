@@ -8,6 +8,7 @@ import (
 	"log"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -18,11 +19,26 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	authorization "k8s.io/api/authorization/v1"
+	"k8s.io/apimachinery/pkg/util/version"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/wire/pause"
 )
+
+const createsEvents = "resourceRules: [{apiGroups: [''], apiVersions: [v1], resources: [events], operations: [CREATE]}]"
+
+// denyEvents returns a policy and its binding, given the fields that begin both.
+func denyEvents(api, selector string) string {
+	return "{" + api + "kind: ValidatingAdmissionPolicy, spec: {validations: [{expression: 'false'}], matchConstraints: {" + selector + ", " + createsEvents + "}}}\n---\n" +
+		"{" + api + "kind: ValidatingAdmissionPolicyBinding, spec: {policyName: NAME, validationActions: [Deny]}}"
+}
+
+func (d *directTest) runsAtLeast(t *testing.T, release string) bool {
+	running, err := d.plane.client(0, adminToken).Discovery().ServerVersion()
+	must(t, err)
+	return version.MustParseGeneric(running.GitVersion).AtLeast(version.MustParseGeneric(release))
+}
 
 // admissionDuringAFlood gives each obstacle a namespace. They all appear while those flood.
 func (d *directTest) admissionDuringAFlood(t *testing.T) {
@@ -36,16 +52,20 @@ func (d *directTest) admissionDuringAFlood(t *testing.T) {
 		return "{" + api + "kind: " + kind + "WebhookConfiguration, webhooks: [{name: a.example.com, sideEffects: None, admissionReviewVersions: [v1], " +
 			"clientConfig: {url: '" + nobody.URL + "'}, " + selector + ", rules: [{scope: Namespaced, apiVersions: [v1], " + rule + "}]}]}"
 	}
-	obstacles := []struct{ namespace, manifest, way string }{
+	type obstacle struct{ namespace, manifest, way string }
+	obstacles := []obstacle{
 		{"validated", webhook("Validating", "apiGroups: [''], resources: [events], operations: [CREATE]"), "failed calling webhook"},
 		{"mutated", webhook("Mutating", "apiGroups: ['*'], resources: ['*/*'], operations: ['*']"), "failed calling webhook"},
 		{"equivalent", webhook("Validating", "apiGroups: [events.k8s.io], resources: [events], operations: [CREATE]"), "failed calling webhook"},
-		{"policed", "{" + api + "kind: ValidatingAdmissionPolicy, spec: {validations: [{expression: 'false'}], matchConstraints: {" + selector +
-			", resourceRules: [{apiGroups: [''], apiVersions: [v1], resources: [events], operations: [CREATE]}]}}}\n---\n" +
-			"{" + api + "kind: ValidatingAdmissionPolicyBinding, spec: {policyName: NAME, validationActions: [Deny]}}", "denied request"},
+		{"policed", denyEvents(api, selector), "denied request"},
 		{"counted", "{apiVersion: v1, kind: ResourceQuota, metadata: {name: NAME}, spec: {hard: {count/events: 1M}}}", "forwarded|status unknown for quota"},
 		{"leaving", "", "being terminated"},
 		{"free", webhook("Validating", "apiGroups: [''], resources: [pods, events/status], operations: ['*']"), "^direct$"},
+	}
+	if d.runsAtLeast(t, "1.36") {
+		obstacles = append(obstacles, obstacle{"rewritten", "{" + api + "kind: MutatingAdmissionPolicy, spec: {reinvocationPolicy: Never, " +
+			`mutations: [{patchType: ApplyConfiguration, applyConfiguration: {expression: 'Object{reason: "Other"}'}}], matchConstraints: {` + selector + ", " + createsEvents + "}}}\n---\n" +
+			"{" + api + "kind: MutatingAdmissionPolicyBinding, spec: {policyName: NAME}}", "forwarded"})
 	}
 	flooding, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -143,6 +163,16 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 			"{apiVersion: eventratelimit.admission.k8s.io/v1alpha1, kind: Configuration, limits: [{type: Server, qps: 1000, burst: 1000}]}}]}")
 		restart(t, "EventRateLimit", usual, "--enable-admission-plugins=EventRateLimit", "--admission-control-config-file="+config)
 		d.awaitWays(t, "forwarded", "direct")
+	})
+	t.Run("PolicyInAFile", func(t *testing.T) {
+		if !d.runsAtLeast(t, "1.37") {
+			t.Skip("skipped: this release reads no policy from files")
+		}
+		policy, dir := denyEvents("apiVersion: admissionregistration.k8s.io/v1, metadata: {name: NAME}, ", "namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: "+shop+"}}"), t.TempDir()
+		must(t, os.WriteFile(dir+"/policy.yaml", []byte(strings.NewReplacer("NAME", "deny.static.k8s.io", "{apiVersion:", "# not JSON\n{apiVersion:").Replace(policy)), 0o600))
+		restart(t, "policies from files", usual, "--admission-control-config-file="+d.file("static.yaml", "{apiVersion: apiserver.config.k8s.io/v1, kind: AdmissionConfiguration, plugins: "+
+			"[{name: ValidatingAdmissionPolicy, configuration: {apiVersion: apiserver.config.k8s.io/v1, kind: ValidatingAdmissionPolicyConfiguration, staticManifestsDir: "+dir+"}}]}"))
+		d.awaitWays(t, ".* denied request.*", "forwarded")
 	})
 	t.Run("Encryption", func(t *testing.T) {
 		restart(t, "stores other bytes", usual, "--encryption-provider-config="+d.file("true.yaml", strings.Replace(encryptsSecrets, "secrets", "events", 1)))

@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -47,11 +46,7 @@ func (d *directTest) sameAsAnAPIServer(t *testing.T) {
 		p.callers[name] = client
 	}
 	p.compare()
-	d.run(t, "create clusterrole series --verb create,patch --resource events.events.k8s.io")
-	d.run(t, "create clusterrolebinding series --clusterrole series --group system:nodes")
-	eventually(t, patience, "direct writes in events.k8s.io", func() bool {
-		return strings.Count(page(d.gateway.metricsURL), ` events.events.k8s.io"} 1`) == 2
-	})
+	d.grantSeries(t)
 	p.series = true
 	p.compare()
 }

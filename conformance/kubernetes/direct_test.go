@@ -28,6 +28,7 @@ import (
 func TestDirect(t *testing.T) {
 	d := startDirectTest(t)
 	t.Run("SameAsAnAPIServer", d.sameAsAnAPIServer)
+	t.Run("ClientGosRecorders", d.clientGosRecorders)
 	t.Run("AdmissionDuringAFlood", d.admissionDuringAFlood)
 	t.Run("AuditAndEncryptionFiles", d.auditAndEncryptionFiles)
 	t.Run("CallersThatDoNotRead", d.callersThatDoNotRead)

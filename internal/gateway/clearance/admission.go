@@ -59,9 +59,9 @@ func followAdmission(ctx context.Context, servers []*upstream.Server) *admission
 	go a.quotas.run(ctx, servers)
 	for _, resource := range []string{
 		"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
-		"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies",
+		"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
 	} {
-		m := &mirror[[]hook]{path: "/apis/admissionregistration.k8s.io/" + resource, optional: !strings.HasPrefix(resource, "v1/"), digest: hooksOf}
+		m := &mirror[[]hook]{path: "/apis/admissionregistration.k8s.io/" + resource, optional: strings.HasSuffix(resource, "/mutatingadmissionpolicies"), digest: hooksOf}
 		a.hooks = append(a.hooks, m)
 		go m.run(ctx, servers)
 	}

@@ -40,6 +40,7 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 	}{
 		{usual, false, true},
 		{usual + plugin("Homemade"), true, false},
+		{usual + `apiserver_manifest_admission_config_controller_last_config_info{plugin="ValidatingAdmissionPolicy"} 1`, true, false},
 		{usual + webhook, false, false},
 		{usual + webhook, true, true},
 		{plugin("NodeRestriction") + decider("RBAC") + webhook, true, false},

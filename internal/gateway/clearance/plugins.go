@@ -15,6 +15,7 @@ import (
 var harmless = strings.Fields(`
 	AlwaysAdmit AlwaysPullImages CertificateApproval CertificateSigning CertificateSubjectRestriction ClusterTrustBundleAttest
 	DefaultIngressClass DefaultStorageClass DefaultTolerationSeconds DenyServiceExternalIPs ExtendedResourceToleration ImagePolicyWebhook
+	JobValidation NodeDeclaredFeatureValidator PodGroupProtection PodGroupWorkloadExists PodResizeValidator
 	LimitPodHardAntiAffinityTopology LimitRanger MutatingAdmissionPolicy MutatingAdmissionWebhook NamespaceAutoProvision NamespaceExists
 	NamespaceLifecycle NodeRestriction PersistentVolumeClaimResize PodNodeSelector PodSecurity PodTolerationRestriction PodTopologyLabels Priority
 	ResourceQuota RuntimeClass ServiceAccount StorageObjectInUseProtection TaintNodesByCondition ValidatingAdmissionPolicy ValidatingAdmissionWebhook`)
@@ -24,11 +25,14 @@ var (
 	authorizerSeries = regexp.MustCompile(`^apiserver_authorization_decisions_total\{.*\btype="([^"]*)"`)
 	// A webhook that has no opinion, or whose conditions skip a request, counts no decision. It shows here.
 	webhookSeries = regexp.MustCompile(`^apiserver_authorization_(webhook|match_condition)_\w+\{`)
+	// Webhooks and policies that an apiserver reads from files are not in its API. They show here, from its start.
+	manifestSeries = regexp.MustCompile(`^apiserver_manifest_admission_config_controller_`)
 )
 
 // plugins are what an apiserver has passed requests through.
 type plugins struct {
 	admission, authorizers []string
+	manifests              bool
 	err                    error
 }
 
@@ -42,6 +46,8 @@ func pluginsIn(metrics io.Reader) (p plugins) {
 			p.authorizers = append(p.authorizers, string(found[1]))
 		} else if webhookSeries.Match(lines.Bytes()) {
 			p.authorizers = append(p.authorizers, "Webhook")
+		} else if manifestSeries.Match(lines.Bytes()) {
+			p.manifests = true
 		}
 	}
 	p.err = lines.Err()
@@ -51,6 +57,9 @@ func pluginsIn(metrics io.Reader) (p plugins) {
 func (p plugins) check(resource Resource, nodeAuthorizerFirst bool) error {
 	if p.err != nil || len(p.admission) == 0 || len(p.authorizers) == 0 {
 		return cmp.Or(p.err, errors.New("its metrics do not name its authorizers and admission plugins"))
+	}
+	if p.manifests {
+		return ObjectionError("it reads webhooks or admission policies from files, which the gateway cannot see")
 	}
 	for _, name := range p.admission {
 		if !slices.Contains(harmless, name) && (name != "EventRateLimit" || resource == Events) {
