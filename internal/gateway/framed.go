@@ -20,7 +20,7 @@ import (
 const framedBytes = 4 << 10
 
 // A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events and watches of callers with certificates,
-// which is nearly all that nodes send.
+// and nodes' calls about single objects, which is nearly all that nodes send.
 type framed struct {
 	request
 	head    h2.Head
@@ -41,7 +41,8 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		return nil
 	}
 	f := &framed{head: head}
-	if f.sort(h, peer, head.Method, path, query, ""); f.unauthorized() || !upstream.Relays(f.Kind) {
+	if f.sort(h, peer, head.Method, path, query, ""); f.unauthorized() || !upstream.Relays(f.Kind) ||
+		f.Kind == apicall.Other && (!peer.User.Node || !strings.HasPrefix(path, "/api")) {
 		return nil
 	}
 	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
@@ -108,17 +109,17 @@ func (f *framed) Began(status int, fields []h2.Field, last bool) {
 	f.status = status
 	f.forwarded(status, f.relay.Load().Server, f.sent)
 	f.stream.Begin(status, fields, last)
-	f.flushWatch(last)
+	f.flushStream(last)
 }
 
 func (f *framed) Received(data []byte, last bool) {
 	f.stream.Write(data, last)
-	f.flushWatch(last)
+	f.flushStream(last)
 }
 
-// flushWatch leaves other answers to go in one write, at their end.
-func (f *framed) flushWatch(last bool) {
-	if f.Kind == apicall.Watch && !last {
+// flushStream leaves the answer for a Lease or an Event to go in one write, at its end. Any other may be a stream.
+func (f *framed) flushStream(last bool) {
+	if f.Kind != apicall.Lease && f.Kind != apicall.Event && !last {
 		f.stream.Flush()
 	}
 }

@@ -28,7 +28,7 @@ var ways = [apicall.Kinds]struct {
 	apicall.Event: {64 << 10, 3 * time.Second, 8},
 	apicall.Watch: {64 << 10, 10 * time.Second, 4},
 	apicall.List:  {512 << 10, 10 * time.Second, 0},
-	apicall.Other: {256 << 10, 10 * time.Second, 0},
+	apicall.Other: {256 << 10, 10 * time.Second, 8},
 }
 
 // Window returns the most bytes of an answer that the gateway holds for a caller that does not read it.
