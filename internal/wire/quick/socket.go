@@ -28,7 +28,9 @@ type Socket struct {
 	*net.TCPConn
 	raw syscall.RawConn
 
-	in transfer
+	in     transfer
+	prompt bool // the read under way does not wait
+	filled bool // the last Read's buffer
 
 	mu      sync.Mutex // guards the rest, since under TLS a Read may write too
 	out     transfer
@@ -67,8 +69,20 @@ func (s *Socket) Read(p []byte) (int, error) {
 	if n == 0 && err == nil {
 		err = io.EOF
 	}
+	s.filled = n == len(p)
 	return n, err
 }
+
+// ReadArrived is Read that never waits. It leaves an error for the next Read to meet.
+func (s *Socket) ReadArrived(p []byte) int {
+	s.prompt = true
+	n, _ := s.Read(p)
+	s.prompt = false
+	return n
+}
+
+// Emptied reports whether the last read surely took all that had arrived.
+func (s *Socket) Emptied() bool { return !s.filled }
 
 // Write is net.Conn's, unless the socket is hurried.
 func (s *Socket) Write(p []byte) (n int, err error) {
@@ -124,7 +138,7 @@ func (t *transfer) call(move func(fd uintptr, p []byte) (int, error), fd uintptr
 	return true
 }
 
-func (s *Socket) readStep(fd uintptr) bool { return s.in.call(ReadNow, fd) }
+func (s *Socket) readStep(fd uintptr) bool { return s.in.call(ReadNow, fd) || s.prompt }
 
 func (s *Socket) writeStep(fd uintptr) bool {
 	for len(s.out.left) > 0 && s.out.err == nil {

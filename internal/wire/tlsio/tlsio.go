@@ -1,4 +1,4 @@
-// Package tlsio is TLS whose large writes take few system calls. crypto/tls
+// Package tlsio is TLS whose large reads and writes take few system calls. crypto/tls
 // makes one for each record of 16 KiB, which costs more than the encryption.
 package tlsio
 
@@ -16,7 +16,7 @@ const (
 
 var buffers = sync.Pool{New: func() any { return new([gatherBytes + 2*recordBytes]byte) }}
 
-// A Conn is a tls.Conn on which only one goroutine at a time may call Write.
+// A Conn is a tls.Conn on which only one goroutine at a time may call Write, and one Read.
 type Conn struct {
 	*tls.Conn
 	socket gatherer
@@ -24,14 +24,14 @@ type Conn struct {
 
 // Client is tls.Client.
 func Client(socket net.Conn, config *tls.Config) *Conn {
-	c := &Conn{socket: gatherer{Conn: socket}}
+	c := &Conn{socket: gatherer{scooper: scooper{Conn: socket}}}
 	c.Conn = tls.Client(&c.socket, config)
 	return c
 }
 
 // Server is tls.Server.
 func Server(socket net.Conn, config *tls.Config) *Conn {
-	c := &Conn{socket: gatherer{Conn: socket}}
+	c := &Conn{socket: gatherer{scooper: scooper{Conn: socket}}}
 	c.Conn = tls.Server(&c.socket, config)
 	return c
 }
@@ -56,7 +56,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 
 // A gatherer lies between TLS and the socket.
 type gatherer struct {
-	net.Conn
+	scooper
 	mu      sync.Mutex // since a Read may write too
 	records []byte     // nil unless it is gathering
 }
