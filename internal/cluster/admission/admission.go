@@ -61,9 +61,11 @@ type Ticket struct {
 	Level Level
 	// Regular marks the renewal of a key that renews as a node does.
 	Regular bool
-	Step    Step
-	Flow    Flow
-	Cost    int
+	// Late marks a request that has waited in its socket. See LateAfter.
+	Late bool
+	Step Step
+	Flow Flow
+	Cost int
 }
 
 // A Step is a request's place in the update of a key. The zero Step is that of a request which stands alone.

@@ -13,10 +13,11 @@ const barSlots = 65521 // a prime
 
 // A bar is the part of a flow that may be used without the lock.
 type bar struct {
-	flow  Flow
-	until atomic.Int64 // a time.Duration
-	asked atomic.Int64 // the cost that it has refused since the level last looked
-	pace  pace
+	flow     Flow
+	until    atomic.Int64 // a time.Duration
+	asked    atomic.Int64 // the cost that it has refused since the level last looked
+	pace     pace
+	thinning thinning
 }
 
 // bars finds the bar of a flow that was lately refused. Of two that share a slot, it finds the later.
@@ -48,7 +49,7 @@ func (s *bars) of(flow Flow) *bar {
 // refuse reports whether a request's flow is barred, or past its pace if that is to count. If so, it counts the request.
 func (s *bars) refuse(now time.Duration, t Ticket, paced bool) bool {
 	b := s.of(t.Flow)
-	refused := b != nil && (paced && b.pace.refuses(now, t.Step) || int64(now) < b.until.Load())
+	refused := b != nil && (paced && (b.thinning.refuses(now, t) || b.pace.refuses(now, t.Step)) || int64(now) < b.until.Load())
 	if refused {
 		b.asked.Add(int64(t.Cost))
 	}

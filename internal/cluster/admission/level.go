@@ -99,6 +99,9 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		l.overload(now)
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
+	if greedy {
+		l.thin(now, f)
+	}
 	part := float64(floodQueue) / float64(l.memory(now))
 	paced := excess > 1 && l.pace(now, f, cost, part)
 	if paced {
