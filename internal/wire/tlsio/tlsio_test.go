@@ -110,7 +110,8 @@ func TestRecordsThatHaveArrivedAreReadTogether(t *testing.T) {
 
 		got, calls, room := []byte{}, 0, make([]byte, scoopBytes)
 		var err error
-		for n := 0; err == nil; calls++ {
+		for ; err == nil; calls++ {
+			var n int
 			n, err = server.Read(room)
 			got = append(got, room[:n]...)
 		}
