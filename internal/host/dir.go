@@ -169,12 +169,12 @@ func (s *site) saveHost() error {
 }
 
 func (s *site) saveCluster() error {
-	text, err := s.cluster.WithAdmission(s.rulesInForce()).Encode()
+	text, err := s.cluster.WithAdmission(s.rulesInForce()).EncodeWithRemoved(s.Removed)
 	if err != nil {
 		return err
 	}
 	const notice = "# The cluster as this machine runs it. Edit your own cluster file, not this copy.\n"
-	return s.dir.writeFile(s.dir.clusterFile(), s.namingRemoved(append([]byte(notice), text...)))
+	return s.dir.writeFile(s.dir.clusterFile(), append([]byte(notice), text...))
 }
 
 func (s *site) rulesInForce() access.Config {

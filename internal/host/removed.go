@@ -16,10 +16,8 @@ import (
 const removedFile = "removed-machines"
 
 // The directory's cluster.yaml has them too, since a restore may be given only a copy of that.
-// They are in a comment, because an earlier release that reads the file refuses the setting `removed`.
-const removedComment = "# A restore with this file shuts out the machines that have left:"
-
-var removedLine = regexp.MustCompile("(?m)^" + regexp.QuoteMeta(removedComment) + "(.*)\n")
+// Earlier releases wrote them in this comment.
+var removedLine = regexp.MustCompile("(?m)^# A restore with this file shuts out the machines that have left:(.*)\n")
 
 func (s *site) saveRemoved() error {
 	names := s.Removed
@@ -27,15 +25,6 @@ func (s *site) saveRemoved() error {
 		return os.RemoveAll(s.dir.path(removedFile))
 	}
 	return s.dir.writeFile(s.dir.path(removedFile), []byte(strings.Join(names, "\n")+"\n"))
-}
-
-// namingRemoved returns a cluster file whose comment is current.
-func (s *site) namingRemoved(text []byte) []byte {
-	text = removedLine.ReplaceAll(text, nil)
-	if names := s.Removed; len(names) > 0 {
-		return append(fmt.Appendln(nil, removedComment, strings.Join(names, " ")), text...)
-	}
-	return text
 }
 
 // removedIn returns the machines that a file names as having left, in its setting or its comment.

@@ -107,6 +107,13 @@ func (l *Local) override(f *file) {
 // ID and every process's place written out.
 func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
 
+// EncodeWithRemoved is Encode for a file that also names the machines which have left.
+func (c *Cluster) EncodeWithRemoved(names []string) ([]byte, error) {
+	f := c.file
+	f.Removed = names
+	return encode(f)
+}
+
 // ParseAdmission returns the checked admission section of a cluster file.
 func ParseAdmission(text []byte) (access.Config, error) {
 	s, err := decode(text, byHand)

@@ -168,7 +168,7 @@ func (b *builder) assignPorts(pins map[string]pin) error {
 	}
 	b.cluster.file = b.file
 	b.cluster.file.Placement = placement
-	b.cluster.file.Removed = nil // the catalog has it, and an earlier build would refuse it
+	b.cluster.file.Removed = nil // the catalog has it
 	b.cluster.pins = pins
 	return nil
 }
