@@ -66,3 +66,15 @@ All are in `conformance/operate` unless they name a package. Those of restores, 
 
 `catalog_linux_test.go` is new: no quorum, a leader that dies in each kind of operation, a terminal that dies, two racing changes, machines that take over the seats, a recovery, and an upgrade from 5fccd61 with a dead machine.
 Its restart at first had to outlive any leader. But a restart stops on purpose when the machine that it has just touched falls silent, so in that case the test requires that, and a second run that succeeds.
+
+## What the last release's users keep
+
+Every command and flag in 5fccd61's help is still there, but for `import --empty`. All 12 YAML samples of its manual give the same output under `plan --check`.
+
+Of 63 scripts that once showed a bug in changes, backups, guards or upgrades, 53 pass. The other ten no longer apply:
+
+| Scripts | Why |
+|---|---|
+| Five that save a denial in a machine's own file | Only `apply` changes rules now. Four stop at their set-up, and one reports that the denial is not taken |
+| Four that halt a move by stopping its command | The move goes on. The tests above halt the controller instead |
+| One that puts the old program back | The old replicas refuse the logs and name the format in their own output, but the script looks for that in the old `status` |

@@ -125,7 +125,7 @@ p99 was 17 to 68 ms. After a loss of all power, a shard is down until its quicke
 
 The main figure is events stored on a quorum and delivered to a watcher, per second, during a bad rollout at full size:
 60,000 nodes renewing leases and watching their pods, and 150,000 events/s offered for 60 s. It counts only while the
-[lease gate](../docs/drill.md#the-verdict) holds. [Single calls](../docs/performance-calls.md) and [one shard flat out](../docs/performance-peak.md) have pages of their own.
+[lease gate](../docs/drill.md#the-verdict) holds. [Single calls](../conformance/measuring.md#every-call-beside-etcd) and [one shard flat out](../conformance/measuring.md#one-shard-flat-out) have pages of their own.
 
 The aim is every event stored, with a p99 under 50 ms for the write and 100 ms for its delivery. **One quiet machine meets it**, with compaction and
 snapshots too. Three virtual machines on a slow network do not: they store 89%.
@@ -173,7 +173,7 @@ The first two columns are commit 811f40d. The other three took turns on a machin
 | Event routers and replicas, for an event stored and delivered | 41 (45) µs |
 | All of Keyspace, divided by the events stored | 94 µs |
 | All of etcd, divided by the events stored; it refuses most | 1,600 µs |
-| Event routers, for a refusal: all their CPU in the [tenfold overloads](../docs/overload.md#measured), divided by their refusals | 4.9 to 6.2 µs |
+| Event routers, for a refusal: all their CPU in the [tenfold overloads](#overload-on-one-core-at-29af93a), divided by their refusals | 4.9 to 6.2 µs |
 
 ### Three machines
 
@@ -351,7 +351,7 @@ Compare-and-swaps of 256 bytes, as kube-apiserver sends them, each store at its 
 | etcd, TLS | 26,100 (24,800) | 167 (423) ms | 504 (583) µs |
 | Keyspace, TLS | 378,000 (371,000) | 32 (32) ms | 25 (26) µs |
 
-Within a run, Keyspace stored 12.7 to 15.9 times as much. These runs are too short for snapshots. [One shard, flat out](../docs/performance-peak.md) has a minute's load.
+Within a run, Keyspace stored 12.7 to 15.9 times as much. These runs are too short for snapshots. [One shard, flat out](../conformance/measuring.md#one-shard-flat-out) has a minute's load.
 
 ### Where etcd is faster
 
@@ -606,7 +606,7 @@ write and 5.6 to 8.3 ms for a renewal, and the store kept 11 to 12 cores busy.
 
 ## Every call beside etcd, at 29af93a or before
 
-These are from before a linearizable read waited for the writers. [The manual](../docs/performance-calls.md) has the method.
+These are from before a linearizable read waited for the writers. [The manual](../conformance/measuring.md#every-call-beside-etcd) has the method.
 The figures below are from `-time 400ms -pods 40000`, without TLS, on 16 cores of an AMD EPYC virtual machine: eight for the store and eight for the clients.
 Other work shared the disk and the other 16 cores, so a single cell can differ by half between runs. **Bold** marks a figure over 1.25 times worse than etcd's.
 
@@ -648,3 +648,185 @@ One client lists 40,000 pods. Times are in ms, the median of three lists in one 
 | Pages of 10,000 | 1,083 | 784 | 554 | 406 | 554 | 299 | 309 | 184 |
 | Pages of 500 | 1,739 | 622 | 742 | 553 | 1,339 | 360 | 447 | 266 |
 | Unpaged | 1,097 | 609 | 581 | 668 | 574 | 258 | 250 | 188 |
+
+## Failovers and sick machines, at 29af93a
+
+| The lease shard's leader | Longest gap | Slowest write | Failed writes |
+|---|---|---|---|
+| Is stopped | 15 ms | 24 ms | 0 |
+| Is killed | 45 ms | 62 ms | 0 |
+| Is paused | 205 ms | 211 ms | 0 |
+| Is cut off from everything, or from its peers | 212 ms | 214 ms | 0 |
+| Cannot send to its peers, or cannot hear them | 255 ms | 257 ms | 0 |
+| Is cut off from the routers alone | 403 ms | 409 ms | 0 |
+| Has a sync that hangs, or takes 1 s | 10 ms | 13 ms | 0 |
+| Has a sync that fails | 52 ms | 67 ms | 0 |
+| Stops applying | 286 ms | 288 ms | 0 |
+
+Each is the worst of three tries per fault, with release 29af93a on 16 cores. Three replicas and two routers ran on
+loopback with default timings, under 6,000 compare-and-swaps/s from clientv3 and 2,000 events/s. Cuts are made by a
+proxy. A gap is the time between two acknowledgements, so it includes any stall of the client itself. On a machine starved
+of CPU, a failover can outlast the routers' wait, and then writes fail. To repeat it:
+
+```sh
+go -C conformance test ./faults -run '^$' -bench Failover -benchtime 3x
+```
+
+### Sick machines and power cuts
+
+| Under 150,000 events/s and 6,000 renewals/s | Events stored | Lease p99 |
+|---|---|---|
+| One machine's disk falls to 10 MiB/s, whatever it leads | 95% | 39 ms |
+| Every disk falls to 20 MiB/s | 23%; the rest are refused | 72 ms |
+| The event leader is paused | None for 254 ms | 17 ms |
+| An event replica is emptied, on links of 1 Gbit/s | 94%, while it gains 46 MB/s | 26 ms |
+
+| Every store loses power, with 1.2 million pods, 2.1 million events and 2.7 million other objects | Serves again, after the supervisors start |
+|---|---|
+| Leases | 0.94 s |
+| Events, with no flood under way | 2.7 s |
+| Pods, under 1,000 writes/s | 5.6 s |
+
+Each is the worst of three tries or more, on three 8-core virtual machines with `keyspace drill --calls writes-only` and the routers on three others. The first table leaves out the first second of a slow disk.
+In a flood a shard saves [fewer snapshots](../docs/storage.md#snapshots), and replays about 350,000 events a second.
+
+## Overload on one core, at 29af93a
+
+```sh
+keyspace drill --scenario overload --scale 1 --pods-per-node 1    # also overload-shares, overload-crowd and overload-retry
+```
+
+These hold three event replicas to one core, and offer them ten times their capacity beside 6,000 renewals a second. The targets are 80% of that capacity stored,
+a refusal p99 of 100 ms, a quiet tenant's p99 of 50 ms, and the [lease gate](../docs/drill.md#the-verdict).
+
+Each cell is the range of three runs of release 29af93a, without gets or TLS, on a virtual machine of 32 AMD EPYC cores. No event timed out. Bold misses a target.
+
+| Scenario | Sent/s | Stored, of capacity | Refusal p99 | Quiet p99 | Lease p99 |
+|---|---|---|---|---|---|
+| `overload` | 388,000 to 437,000 | **63** to 82% | 3.4 to 3.9 ms | **64 to 97 ms** | 5.1 to 5.5 ms |
+| `overload-crowd` | 404,000 to 505,000 | **63 to 74%** | 5.6 to 12 ms | **70 to 95 ms** | 5.1 to 6.2 ms |
+
+## Watches, at 29af93a
+
+| Load | Result | Command |
+|---|---|---|
+| One router delivers 250 MB/s: 5,000 pod updates/s with `prev_kv`, to 3 watchers of all and 30,000 narrow ones | 1.4 to 2.2 core-seconds a GB, and a p99 of 13 to 22 ms from write to delivery | `go test ./etcdapi -run NONE -bench PodWatchers -benchtime 50000x`, in `conformance/` |
+| 6,000 streams, each owed megabytes, are never read | The router peaks at 154 MiB (one run) | `go test ./etcdapi -v -run UnreadWatches -unread-watches 6000` |
+
+Both are of release 29af93a. The first row is three runs on 16 cores of an AMD EPYC virtual machine whose other 16 were busy. [Performance](../docs/performance.md) has the whole rollout across machines.
+
+## Stripes on many machines, without gets or TLS
+
+One run each of [the drill](../docs/drill.md#across-machines) with `--calls writes-only`, which is [much lighter](../docs/performance.md) than what kube-apiserver sends. It ran on virtual AMD EPYC machines with 4 GiB for each core, with real syncs and without TLS.
+Their network is a tunnel that uses the machine's own cores, with round trips of about 3 ms. Their speeds differ by up to a factor of two, and
+their hosts withhold up to a fifth of a busy one's time. Routers ran beside the generators.
+No generator whose report was kept saw a wrong answer, a lost write or a gap in a watch.
+
+**The largest run with stripes had 80 stores.** Nothing has run on 1,000 machines.
+
+### Events against machines
+
+There is a stripe for each store, unless the row says otherwise. Five stores hold the leases of 60,000 agents. Each generator sends one namespace's flood to all stripes through its own router, and watches that namespace.
+
+| Stores | Generators | Offered per second | For | Stored per second | Write p99 | Delivery p99 | Lease write p99 |
+|---|---|---|---|---|---|---|---|
+| 9 of 2 cores | 3 | 150,000 | 12 s | 129,000 † | 868 ms | 938 ms | 45 ms |
+| The same, of which one loses power for 8 s | 3 | 150,000 | 40 s | 123,000 | 1.5 to 5 s | 1.6 to 4.9 s | 64 to 295 ms |
+| 26 of 4 cores, with a TTL of 10 minutes and a budget of 56 GiB | 3 | 150,000 | 15 min | All | 55 to 63 ms | 92 to 109 ms | 19 to 21 ms |
+| 80 of 2 cores, with 75 stripes | 16 | 1,040,000 | 30 s | **1,012,000** | 0.8 to 1.4 s | 1.0 to 1.7 s | 49 to 64 ms |
+
+A range is over the generators. † is one generator's figure times three.
+
+- **Nine do not carry the whole flood.** The hash gives a slow machine as much as a fast one, and several were out of CPU. Their tunnels and hosts took about half of it.
+  In the second row a host also withheld five of one generator's eight cores. That generator had the highest figures, had 44,000 writes time out, and broke the promise of 100 ms. Its count of wrong answers was not kept.
+- Eighty store 88% as much for each machine as nine. The [ordering group](../docs/stripes.md#how-it-works) has [machines of its own](../docs/cluster-file.md#placement) there, and its leader's was 89% busy.
+- Over the last four of the 15 minutes, a store with four event replicas stayed at 6.0 to 6.4 GiB of memory, and 3.3 to 4.5 GiB of disk.
+- Every renewal was stored, but only the machines of 4 cores held the stricter lease gate of 25 ms.
+- At 1,000 machines the first limit would be the ordering group's leader, which takes a report for every stripe's commit. The next is that every router talks to every stripe:
+  batches shrink, and each watching router makes each stripe scan all of its changes.
+
+[Performance](../docs/performance.md) has the figures for three stores.
+
+## What an Event costs kube-apiserver
+
+With 64 clients, three rounds of 4 s stored 678 to 727 Events for each core-second of one kube-apiserver 1.34.3, with protobuf, a bearer token and no authorizer or audit log. The clients and the store
+shared 16 AMD EPYC cores with it, on a machine that was busy with other work.
+
+```sh
+go -C conformance/kubernetes test -v -run EventCost . -event-cost 8s
+```
+
+## A replica's memory, at 5fccd61 or before
+
+One store, without Raft or a network, so no value is packed. Keys are 56 bytes. Each column is one run, with its snapshot in memory, on 16 cores
+of a busy AMD EPYC virtual machine, on which times vary by a factor of two.
+
+```sh
+go test ./internal/replica/state -run '^$' -bench Scale -benchtime 1x -timeout 30m -keys 1200000 -value 7000
+```
+
+| Objects × value | 1.2M × 7,000 B | 4M × 700 B | 4M × 256 B |
+|---|---|---|---|
+| Keys and values | 8.5 GB | 3.0 GB | 1.2 GB |
+| Resident size ÷ keys, values and history: loaded | 1.03 | 1.15 | 1.30 |
+| … after rewriting up to 2M at random | 1.02 | 1.14 | 1.27 |
+| … at once after deleting nine keys in ten, scattered | 1.18 | 1.36 | 1.62 |
+| … two minutes after that | 1.17 | 1.33 | 1.41 |
+| A page of 500 with its count, 25,000 updates back | 0.3 ms | 0.8 ms | 0.7 ms |
+| Whole list at that revision, with a count on each page | 6.0 s | 2.9 s | 1.1 s |
+| HashKV | 2.6 s | 1.1 s | 0.6 s |
+| Loading a snapshot | 4.8 s | 1.9 s | 1.3 s |
+
+Small values cost more for each byte, and packed ones are small. That is why a budget counts 100 bytes more for each key.
+
+A replica's process adds its buffers and 32 to 128 MiB of room for garbage, which matters below a few gigabytes. The drill's events, which are 690 bytes and
+count about 430 against the budget, raise a replica's resident size by 590 to 620 bytes each at 600,000, and by about 490 at three million.
+That is from `keyspace drill --calls writes-only --dir D --scale 0.01 --event-rate 100000 --duration 6s --keep`, in four runs, and two more that went on.
+
+## Leases through real apiservers, at 29af93a
+
+In [`TestPromise -full`](../conformance/README.md#kubernetes), 1,000 nodes renew every 2 s through two kube-apiserver 1.34.3, with the FlowSchema and the real node lifecycle controller. For 20 s, 64 clients create
+Events through the apiservers, and 600,000 writes/s are offered straight to the event shard. Then that shard loses quorum for 20 s, with 2,048 such clients.
+
+| Phase | Lease updates that succeeded | p99 of the whole call |
+|---|---|---|
+| Flood | All | 40 and 57 ms |
+| No quorum | All | **122 and 143 ms** |
+
+These are two runs of release 29af93a, with no gateway and everything on 16 AMD EPYC cores, half of what the test is sized for. Do not let other work starve the cores that apiservers and the store share:
+[nodes have been lost that way](../journal/under-a-real-apiserver.md#again-with-credit-and-the-leadership-policy).
+
+## One shard flat out, at 29af93a
+
+| Creates, one run each on 32 AMD EPYC cores | Stored/s | In the second half | Write p99 | CPU for each | Lease p99 |
+|---|--:|--:|--:|--:|--:|
+| One Raft group | 253,502 | 229,150 | 391 ms | 40 µs | 8.7 ms |
+| `-stripes 2` | 331,449 | 319,335 | 218 ms | 48 µs | 18 ms |
+| `-stripes 3` | 349,377 | 300,147 | 229 ms | 49 µs | 34 ms |
+
+These runs are of release 29af93a. No write was refused and no renewal failed. The aim of 600,000 creates a second is not met.
+
+## Import and export, at 5fccd61 or before
+
+A million objects of 700 bytes in two etcd 3.7.4 clusters of one member, with 32 clients writing throughout. This is one run, with every process on 16 AMD EPYC cores.
+
+| | Copy | Compare | Write freeze |
+|---|---|---|---|
+| Import | 9.5 s | 5.8 s | 0.46 s |
+| Export | 15.1 s | 5.2 s | 0.16 s |
+
+```sh
+go -C conformance test ./migrate -v -run ThereAndBack -objects 1000000 -writers 32
+```
+
+An import's freeze also lasts until you have stopped etcd, which the table leaves out. It grows with the number of TTL leases, since each is read during it. An export's grows mainly with those that clients keep renewing.
+`TestCutoverAndRollback` in [conformance/kubernetes](../conformance/kubernetes) moves two real apiservers and a controller manager there and back.
+
+## A split, at 5fccd61 or before
+
+Moving 500,000 keys of 2 KB on 16 AMD EPYC cores took 10 s to copy and 5 s to compare. The cutover took 21 ms, no call failed, and the longest gap between one client's
+writes was 32 ms (`go -C conformance test ./etcdapi -v -run 'TestSplit$' -split-keys 500000`, one run).
+
+## Sizes for a million nodes
+
+The manual estimated 3 machines of 8 cores and 32 GiB for leases and nodes, and 51 for 20 million pods in 17 stripes. The flood of 2,500,000 events/s was not reached.

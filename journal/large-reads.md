@@ -1,7 +1,7 @@
 # Lists, and the memory of large replies
 
 **Problem.** A full list of pods was no faster than etcd's, and the target is five times. Replies that cannot be paged took
-a router to 3.3 GB. Today's figures are in [docs/performance-calls.md](../docs/performance-calls.md).
+a router to 3.3 GB. Today's figures are in [docs/performance-calls.md](../conformance/measuring.md#every-call-beside-etcd).
 
 ## First, the floor
 

@@ -89,7 +89,7 @@ Pricing large gets broke lists: a page that began at a large value was taken for
 
 On a disk of 1 GiB for each store, 150,000 updates a second for 40 s no longer filled it: 60% were stored, the rest refused, and every renewal stored at a p99 of 20 ms (one run, on the rig).
 
-Four of the 28 runs in [the manual](../docs/drill.md#costly-clients) missed the gate, each scenario in one run of its two. We suspect the shared disk, and did not prove it.
+Four of the 28 runs in [the manual](../conformance/measuring.md#costly-clients) missed the gate, each scenario in one run of its two. We suspect the shared disk, and did not prove it.
 
 ## Many readers of pod pages: a lead, not taken
 

@@ -1,7 +1,7 @@
 # One shard, flat out
 
 **Problem.** One shard should take 500,000 writes/s of 256 bytes. It was published at 326,000, from runs of a second or two.
-Today's figures are in [docs/performance-peak.md](../docs/performance-peak.md).
+Today's figures are in [docs/performance-peak.md](../conformance/measuring.md#one-shard-flat-out).
 
 Two kinds of 32-core virtual machine were used. The *shared* one ran other work beside the store's 24 cores. The *fresh* ones ran
 nothing else, but had slower memory and disk, and their host sometimes took cores away. Runs are single unless they say otherwise.

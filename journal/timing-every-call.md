@@ -2,7 +2,7 @@
 
 **Problem.** The drill measures a flood of one kind of write. A store can win that and still be slower than etcd at
 something that users do all day. `make compare` times each call on both, and the worst ratio was taken first.
-Today's figures are in [docs/performance-calls.md](../docs/performance-calls.md). All below are from a quiet 32-core
+Today's figures are in [docs/performance-calls.md](../conformance/measuring.md#every-call-beside-etcd). All below are from a quiet 32-core
 machine, three runs each, unless they say otherwise.
 
 ## The first table (14e6e66)
