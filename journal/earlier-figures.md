@@ -448,7 +448,7 @@ In the last two runs of the fourth row, the host took 6 and 10% of the leaders' 
 
 Three virtual machines of 8 cores held every shard, with the lease and event leaders both on one, which is the worst case. They were 1.5 ms apart,
 through a tunnel with 60,000-byte packets that uses their own cores. The agents and the flood each had a machine of 6 cores, with
-[a drill](../docs/drill.md#across-machines) that left out pods and wrote statuses for only 2,000 nodes. The event shard kept 5 s of history.
+[a drill](../conformance/measuring.md#across-machines) that left out pods and wrote statuses for only 2,000 nodes. The event shard kept 5 s of history.
 Where events only expire, they lived 10 s and the flood lasted 30 s. Elsewhere they lived 5 s, it lasted 50 s, and a follower was wiped after 33 s.
 
 One machine with every replica on a single disk of 125 MiB/s held the gate at 21 ms in `events-housekeeping`, and stored 37,900 events/s (one run, 62a730d).
@@ -717,7 +717,7 @@ Both are of release 29af93a. The first row is three runs on 16 cores of an AMD E
 
 ## Stripes on many machines, without gets or TLS
 
-One run each of [the drill](../docs/drill.md#across-machines) with `--calls writes-only`, which is [much lighter](../docs/performance.md) than what kube-apiserver sends. It ran on virtual AMD EPYC machines with 4 GiB for each core, with real syncs and without TLS.
+One run each of [the drill](../conformance/measuring.md#across-machines) with `--calls writes-only`, which is [much lighter](../docs/performance.md) than what kube-apiserver sends. It ran on virtual AMD EPYC machines with 4 GiB for each core, with real syncs and without TLS.
 Their network is a tunnel that uses the machine's own cores, with round trips of about 3 ms. Their speeds differ by up to a factor of two, and
 their hosts withhold up to a fifth of a busy one's time. Routers ran beside the generators.
 No generator whose report was kept saw a wrong answer, a lost write or a gap in a watch.

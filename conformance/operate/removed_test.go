@@ -192,8 +192,8 @@ func restoreAfterDCameAndWent(t *testing.T, withMachinesFile bool) gate {
 	if withMachinesFile {
 		write(t, g.ConfigFile, given)
 	}
-	if strings.Contains(given, "removed:") {
-		t.Error("a machine was given a setting that earlier releases refuse:\n", given)
+	if !strings.Contains(given, "removed:\n  - a\n  - d\n") {
+		t.Error("a machine's file does not name those that have left:\n", given)
 	}
 	g.wipe(stores...)
 	for _, name := range stores {
