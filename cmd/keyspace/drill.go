@@ -119,7 +119,7 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.DurationVar(&p.FloodTTL, "event-ttl", p.FloodTTL, "how long the flood's events live")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
-	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects to store in the default shard beforehand")
+	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects that bad-rollout and full-size store in the default shard beforehand")
 	flags.IntVar(&p.Namespaces, "namespaces", p.Namespaces, "namespaces that the flood is spread over")
 	flags.IntVar(&p.Connections, "connections", p.Connections, "connections from each of the drill's processes to each shard")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the values and the order of writes")
