@@ -120,7 +120,7 @@ func (h *healer) bringRouterHome(router *topology.Router) {
 	home := pins.Machine(router.ID)
 	h.Diagnosis.StandIns = append(h.Diagnosis.StandIns, router.ID)
 	h.note(catalog.Idle, "%s runs on %s until %s is back: if that is gone for good, give clients the endpoints that `keyspace kube-flags` prints, and drain it", router.ID, router.Machine.Name, home)
-	if !h.answers(home) || h.brake.phase == catalog.Held {
+	if !h.answers(home) || h.isHeld(home) || h.brake.phase == catalog.Held {
 		return
 	}
 	switch report, known := h.router(router); {

@@ -327,6 +327,26 @@ func TestARouterThatClientsHaveFoundStays(t *testing.T) {
 	}
 }
 
+func TestARouterGetsItsOwnPortsBack(t *testing.T) {
+	for _, meanwhile := range []string{"a hold", "its stand-in's death"} {
+		w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+"lanes: [{name: main, unified: true, routers: 1, machines: [m3, m4]}]\n"+layout(5, "[default]"))
+		w.run(healAfter)
+		planned, home := w.placement(), w.homeOf("main-a")
+		home.kill()
+		if w.run(healed); meanwhile == "a hold" {
+			w.brake(catalog.Brake{For: healAfter, Machines: []string{home.name}})
+		} else {
+			w.homeOf("main-a").kill()
+		}
+		w.run(healAfter / 2)
+		home.start(false)
+		w.run(healed)
+		if got := w.placement(); !slices.Equal(got, planned) {
+			t.Errorf("after %s it is at %s, not %s", meanwhile, got[0], planned[0])
+		}
+	}
+}
+
 func TestAMachineThatJoinsGetsItsPart(t *testing.T) {
 	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(3, "[leases, events, pods]"))
 	w.run(healAfter)

@@ -60,6 +60,9 @@ func (h *healer) relocate(id string, pins topology.Pins, fits func(machine strin
 	refusal := topology.ErrNoMachine
 	for tries := 0; tries < mostTries && len(unfit) < len(h.File.Machines); tries++ {
 		target, err := h.File.Relocated(id, pins, unfit, append(homes, h.vacated...))
+		if home := topology.Pins(h.State.Healing.Homes[id]); err == nil && pins == nil && replica == nil && target.WantedOn(id) == home.Machine(id) {
+			target, err = h.File.Relocated(id, home, unfit, nil) // at the ports that clients know
+		}
 		if errors.Is(err, topology.ErrNoMachine) {
 			break
 		} else if err != nil {

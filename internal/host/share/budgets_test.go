@@ -37,3 +37,26 @@ func BenchmarkAChangeOn300Machines(b *testing.B) {
 		}
 	})
 }
+
+func TestAMachineTakesAReplicaOnlyIfItsGroupsKeepWhatTheyHold(t *testing.T) {
+	text := []byte("shards: [{name: pods, replicas: 1}, {name: events, replicas: 1}, {name: default, replicas: 1}]\nmachines: [a, b, c]\nplacement: {pods-1: a, events-1: b, default-1: c}")
+	before, err := topology.Parse(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	after, err := before.Relocated("pods-1", topology.Pins{"pods-1": "b"}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sizes := Sizes{"": {16 << 30, 1 << 40}}
+	for _, c := range []struct {
+		group   string
+		percent int64 // of its budget afterwards
+		fits    bool
+	}{{"pods", 80, true}, {"pods", 95, false}, {"events", 95, true}, {"events", 105, false}} {
+		used := map[string]int64{c.group: sizes.Budget(after, after.Shard(c.group)) * c.percent / 100}
+		if err := sizes.CheckRoom(before, after, "b", used); (err == nil) != c.fits {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
