@@ -1,14 +1,15 @@
 #!/bin/bash
 # Times `keyspace apply` of a new budget on a cluster of many machines, each on a loopback address of its own, and prints what the idle supervisors cost.
 # Usage: scripts/time-apply.sh [MACHINES]. It needs Linux. KEYSPACE names the program, and PORT the first port of each machine.
+# The default plan has about two replicas for each machine. On a few cores, STRIPES=1 leaves little but the supervisors.
 set -euo pipefail
 keyspace=${KEYSPACE:-bin/keyspace} machines=${1:-300} dir=$(mktemp -d) hosts=()
-file=$dir/cluster.yaml
+file=$dir/cluster.yaml stripes=${STRIPES:+stripes: $STRIPES}
 trap 'kill "${hosts[@]}"; wait; rm -rf "$dir"' EXIT
 
 {
 	echo "port: ${PORT:-2379}"
-	echo "shards: [leases, {name: pods, budget: 100MiB}, nodes, events]"
+	echo "shards: [leases, {name: pods, budget: 100MiB, $stripes}, nodes, {name: events, $stripes}]"
 	echo "machines:"
 	for ((i = 0; i < machines; i++)); do
 		echo "  - {name: m$i, address: 127.1.$((i / 200)).$((i % 200 + 1)), zone: z$((i % 3))}"
