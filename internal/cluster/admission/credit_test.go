@@ -11,13 +11,14 @@ import (
 
 // A pipeline models a shard and its routers: a network, a group commit, and then an apply loop of fixed speed.
 type pipeline struct {
-	credit  *Credit
-	random  *rand.Rand
-	routers []*modelRouter
-	network time.Duration // each way
-	sync    time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
-	starved time.Duration // mean of a wait for a core, which hits a third of the syncs
-	speed   float64       // cost applied a second
+	credit   *Credit
+	random   *rand.Rand
+	routers  []*modelRouter
+	network  time.Duration // each way
+	sync     time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
+	starved  time.Duration // mean of a wait for a core, which hits a third of the syncs
+	speed    float64       // cost applied a second
+	reserved bool          // the writes are of a reserved level
 
 	now, syncedAt, appliedAt                       time.Duration
 	arriving, waiting, syncing, applying, answered []batch
@@ -70,8 +71,12 @@ func (p *pipeline) run(d time.Duration) (used float64, latency time.Duration) {
 			costTime += float64(b.cost) * float64(r.trip)
 		})
 		for _, r := range p.routers {
-			for r.outstanding < r.grant.Credit {
-				b := batch{from: r, cost: min((r.grant.Credit-r.outstanding)/modelCost+1, 64) * modelCost, since: p.now, until: p.now + p.network, trip: r.trip}
+			most := r.grant.Credit
+			if p.reserved {
+				most += r.grant.Reserve()
+			}
+			for r.outstanding < most {
+				b := batch{from: r, cost: min((most-r.outstanding)/modelCost+1, 64) * modelCost, since: p.now, until: p.now + p.network, trip: r.trip}
 				r.outstanding, r.trip = r.outstanding+b.cost, 0
 				p.arriving = append(p.arriving, b)
 			}
@@ -181,6 +186,21 @@ func TestCreditFollowsAChangingDisk(t *testing.T) {
 		p.run(40 * time.Second)
 		p.expect(t, "after it recovered", 5*time.Second, 0.95, 18*ms)
 	})
+}
+
+func TestRenewalsKeepTheirRateWhenTheDiskSlows(t *testing.T) {
+	for _, sync := range []time.Duration{10 * ms, 30 * ms, 100 * ms} {
+		t.Run(sync.String(), func(t *testing.T) {
+			eachSeed(t, 3*ms, ms/5, 100_000, func(t *testing.T, p *pipeline) {
+				p.reserved = true
+				p.run(time.Second)
+				p.sync = sync
+				p.credit.WaitsForDisk(true)
+				p.run(100 * sync)
+				p.expect(t, "after the disk slowed", 10*time.Second, 0.256, 12*sync) // 256,000 nodes' renewals
+			})
+		})
+	}
 }
 
 func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
