@@ -17,6 +17,7 @@ type flow[T any] struct {
 	head     int
 	cost     int64 // of the waiters
 	start    int64 // the virtual time at which the first waiter may start
+	shares   int64 // it is served as if it were so many flows
 	position int   // in the level's heap, while it has waiters
 
 	// Decaying sums, last brought up to date at period: the cost that the flow has offered, the cost that

@@ -27,6 +27,16 @@ func (t Ticket) ForRenewal(interval time.Duration) Ticket {
 	return t
 }
 
+// regularShares keeps most of a shard for regular keys, though one tenant's flood makes several flows. It cannot starve those, since such keys are bounded in number and pace.
+const regularShares = 16
+
+func (t Ticket) shares() int64 {
+	if t.Regular {
+		return regularShares
+	}
+	return 1
+}
+
 // Costly returns the ticket of a request for which its shard has estimated the given extra work.
 // Such a request is moved out of the reserved levels.
 func (t Ticket) Costly(work int) Ticket {

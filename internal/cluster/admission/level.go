@@ -78,6 +78,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	l.age(now)
 	f := l.flow(t.Flow)
 	cost := int64(t.Cost)
+	f.shares = t.shares()
 	l.weight, f.weight = l.weight+1-f.weight, 1
 	excess := (f.asked - l.served/l.weight) / float64(cost) // requests over an equal share
 	greedy := excess > slackRequests
@@ -161,7 +162,7 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 	f := l.waiting[0]
 	l.advanced += float64(max(f.start, l.clock) - l.clock)
 	l.clock = max(l.clock, f.start)
-	f.start += f.front().cost
+	f.start += f.front().cost / f.shares
 	w := l.remove(f)
 	l.serve(f, w.cost)
 	if now-w.since >= heldWait {

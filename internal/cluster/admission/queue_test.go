@@ -56,6 +56,19 @@ func TestQuietTenantPassesATenfoldFlood(t *testing.T) {
 	}
 }
 
+func TestRegularKeysMayNeedMostOfAFloodedShard(t *testing.T) {
+	const capacity = 36_000
+	nodes := &source{level: Critical, regular: true, flows: 1, cost: eventCost, rate: 25_600}
+	flood := &source{level: Critical, flows: 3, cost: eventCost, rate: 5 * capacity}
+	election := &source{level: Critical, flows: 1, cost: eventCost, rate: 20}
+	newSimulation(1, capacity*eventCost, nodes, flood, election).run(4 * time.Second)
+	for name, from := range map[string]*source{"nodes": nodes, "leader elections": election} {
+		if from.refused > 0 || p99(from.waits) > 10*ms {
+			t.Errorf("%s: %d refused, p99 %v", name, from.refused, p99(from.waits))
+		}
+	}
+}
+
 func TestFloodKeepsAShortQueue(t *testing.T) {
 	for _, overload := range []float64{1.5, 10} {
 		heavy := &source{level: Bulk, flows: 1, cost: eventCost, rate: overload * 20_000}

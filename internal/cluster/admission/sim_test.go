@@ -14,6 +14,7 @@ const tick = 100 * time.Microsecond
 // A source is a group of like flows in a simulation, and what became of their requests.
 type source struct {
 	level   Level
+	regular bool
 	flows   int
 	cost    int
 	rate    float64 // Poisson arrivals a second over all its flows, or
@@ -102,7 +103,7 @@ func (s *simulation) send(index int, from *source) {
 }
 
 func (s *simulation) push(from *source, flow Flow, step Step) (ok bool) {
-	ticket := Ticket{Level: from.level, Step: step, Flow: flow, Cost: from.cost}
+	ticket := Ticket{Level: from.level, Regular: from.regular, Step: step, Flow: flow, Cost: from.cost}
 	if _, barred := s.queue.Bars(s.now, ticket); barred {
 		from.barred++
 	} else {
