@@ -62,6 +62,7 @@ func (c *core) newStripe() *stripe {
 	if whole == nil {
 		return nil
 	}
+	c.proposer.Stripe(len(whole.Stripes))
 	return &stripe{
 		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
