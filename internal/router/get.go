@@ -7,6 +7,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/gets"
+	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/presence"
@@ -51,9 +52,16 @@ func (s *shard) newGetWays(source gets.Source) (ways []getWay) {
 	}
 	turns /= min(len(groups), mostTurnShares)
 	for _, group := range groups {
-		ways = append(ways, getWay{gets.NewBatcher(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]})
+		ways = append(ways, getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]})
 	}
 	return ways
+}
+
+func linearizableGets(source gets.Source, turns int) *gets.Batcher {
+	if striped, ok := source.(*stripes.Client); ok {
+		return gets.NewRoundBatcher(striped.NextRound, turns)
+	}
+	return gets.NewBatcher(source, turns)
 }
 
 // startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.

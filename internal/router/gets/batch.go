@@ -20,6 +20,8 @@ const mostWait = 2 * shardapi.ResendWithin
 
 // A batch is gets that share a read, and the memory for that.
 type batch struct {
+	source         Source
+	begun          <-chan struct{} // of its Round, or nil
 	gets           []Get
 	keys, response []byte
 	dictionaries   packing.Set
@@ -30,7 +32,7 @@ var batches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) recycle() {
 	clear(b.gets)
-	b.gets, b.dictionaries = b.gets[:0], nil
+	b.gets, b.dictionaries, b.source, b.begun = b.gets[:0], nil, nil, nil
 	batches.Put(b)
 }
 
@@ -40,8 +42,18 @@ func (b *batch) warm() {
 	}
 }
 
+// takesMore reports whether its read will begin after the gets that have arrived so far.
+func (b *batch) takesMore() bool {
+	select {
+	case <-b.begun:
+		return false
+	default:
+		return true
+	}
+}
+
 // serve returns once it has answered every get.
-func (b *batch) serve(source Source) {
+func (b *batch) serve() {
 	now := time.Now()
 	b.keys = b.keys[:0]
 	b.warm()
@@ -59,7 +71,7 @@ func (b *batch) serve(source Source) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), mostWait)
 	defer cancel()
-	reply, buffer := source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
+	reply, buffer := b.source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
 	defer buffer.Recycle()
 	answers := codec.NewReader(reply.Body)
 	defer b.replies.Send()

@@ -46,19 +46,25 @@ type Source interface {
 	Borrow(context.Context, shardclient.Read) (shardapi.Reply, *link.Buffer)
 }
 
+// A Round is a Source for the gets that have arrived before it has begun.
+type Round interface {
+	Source
+	Begun() <-chan struct{}
+}
+
 // A Batcher gathers the gets of one Raft group. So many have a turn at a time, and the others wait by level and flow.
 // It is safe for concurrent use.
 type Batcher struct {
-	source Source
-	turns  int
-	epoch  time.Time
+	open  func(*batch) // gives a new batch its source
+	turns int
+	epoch time.Time
 
 	mu       sync.Mutex
 	waiting  *admission.Queue[Get]
-	gathered []Get // have a turn, and are in no batch yet
-	taken    int   // turns
-	batches  int   // under way
-	leaving  bool  // one of those has yet to take its gets
+	gathered []Get  // have a turn, and are in no batch yet
+	taken    int    // turns
+	batches  int    // under way
+	boarding *batch // the one of those that takes further gets, or nil
 	leftAt   time.Duration
 	alarm    *time.Timer
 	alarmAt  time.Duration // 0 unless it is set
@@ -66,7 +72,19 @@ type Batcher struct {
 
 // NewBatcher returns a Batcher with so many turns. Quiet flows have a quarter as many again.
 func NewBatcher(source Source, turns int) *Batcher {
-	b := &Batcher{source: source, turns: turns, epoch: time.Now(), waiting: admission.NewQueue[Get]()}
+	return newBatcher(func(b *batch) { b.source = source }, turns)
+}
+
+// NewRoundBatcher is NewBatcher for a group whose reads wait for rounds. A batch gathers until its round begins, which delays no get.
+func NewRoundBatcher[R Round](next func() R, turns int) *Batcher {
+	return newBatcher(func(b *batch) {
+		round := next()
+		b.source, b.begun = round, round.Begun()
+	}, turns)
+}
+
+func newBatcher(open func(*batch), turns int) *Batcher {
+	b := &Batcher{open: open, turns: turns, epoch: time.Now(), waiting: admission.NewQueue[Get]()}
 	b.alarm = time.AfterFunc(time.Hour, b.ring)
 	b.alarm.Stop()
 	return b
@@ -106,15 +124,25 @@ func (b *Batcher) advanceLocked(now time.Duration) {
 		get, _ := b.waiting.Pop(now)
 		b.gathered, b.taken = append(b.gathered, get), b.taken+1
 	}
-	switch due := b.leftAt + gatherFor; {
-	case len(b.gathered) == 0 || b.leaving || b.batches == maxBatches:
-	case b.batches < eagerBatches || len(b.gathered) >= fullBatch || now >= due:
-		b.leaving, b.leftAt = true, now
-		b.batches++
-		go b.runBatch()
-	default:
-		b.ringByLocked(now, due)
+	if b.boarding != nil && b.boarding.takesMore() {
+		b.boardLocked()
 	}
+	for len(b.gathered) > 0 && b.batches < maxBatches {
+		if due := b.leftAt + gatherFor; b.batches >= eagerBatches && len(b.gathered) < fullBatch && now < due {
+			b.ringByLocked(now, due)
+			return
+		}
+		b.boarding, b.leftAt, b.batches = batches.Get().(*batch), now, b.batches+1
+		b.open(b.boarding)
+		b.boardLocked()
+		go b.run(b.boarding)
+	}
+}
+
+func (b *Batcher) boardLocked() {
+	size := min(len(b.gathered), fullBatch-len(b.boarding.gets))
+	b.boarding.gets = append(b.boarding.gets, b.gathered[:size]...)
+	b.gathered = slices.Delete(b.gathered, 0, size)
 }
 
 func (b *Batcher) ringByLocked(now, at time.Duration) {
@@ -138,19 +166,20 @@ func (b *Batcher) ring() {
 	}
 }
 
-// runBatch takes its gets only once it runs, so those that came in one read of a socket mostly stay together.
-func (b *Batcher) runBatch() {
-	batch := batches.Get().(*batch)
+// run serves a batch. That takes gets until then, so those that came in one read of a socket mostly stay together.
+func (b *Batcher) run(batch *batch) {
 	defer batch.recycle()
-
+	if batch.begun != nil {
+		<-batch.begun
+	}
 	b.mu.Lock()
-	size := min(len(b.gathered), fullBatch)
-	batch.gets = append(batch.gets, b.gathered[:size]...)
-	b.gathered, b.leaving = slices.Delete(b.gathered, 0, size), false
-	b.advanceLocked(time.Since(b.epoch))
+	if b.boarding == batch {
+		b.boarding = nil
+	}
 	b.mu.Unlock()
 
-	batch.serve(b.source)
+	size := len(batch.gets)
+	batch.serve()
 
 	b.mu.Lock()
 	b.taken, b.batches = b.taken-size, b.batches-1

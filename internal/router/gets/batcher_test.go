@@ -97,6 +97,35 @@ func TestGetsShareOnlyReadsThatBeginAfterThem(t *testing.T) {
 	})
 }
 
+type heldRound struct {
+	*heldSource
+	begun chan struct{}
+}
+
+func (r heldRound) Begun() <-chan struct{} { return r.begun }
+
+func TestABatchTakesGetsUntilItsRoundBeginsAndNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := make(chan struct{})
+		defer close(release)
+		var rounds []heldRound
+		b := NewRoundBatcher(func() heldRound { return rounds[len(rounds)-1] }, 10000)
+		for range 3 {
+			rounds = append(rounds, heldRound{&heldSource{release: release}, make(chan struct{})})
+			for i := range 50 {
+				submit(b, 1, i) // the first comes before the last round's batch has run
+				time.Sleep(gatherFor)
+			}
+			close(rounds[len(rounds)-1].begun)
+		}
+		for i, round := range rounds {
+			if reads, keys := round.counts(); reads != 1 || keys != 50 {
+				t.Errorf("round %d had %d reads of %d keys", i, reads, keys)
+			}
+		}
+	})
+}
+
 func TestAQuietFlowPassesTheGetsThatWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const turns = 400

@@ -40,7 +40,7 @@ func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply 
 
 func TestACatchUpReadsEachChangeOnce(t *testing.T) {
 	var sent atomic.Int64
-	c := New(busyGroup{}, []Shard{busyGroup{parity: 0, sent: &sent}, busyGroup{parity: 1, sent: &sent}})
+	c := New(busyGroup{}, []Shard{busyGroup{parity: 0, sent: &sent}, busyGroup{parity: 1, sent: &sent}}, noGap)
 	defer c.Close()
 	for next := int64(1); next <= historyEnds; {
 		request := shardapi.ChangesRequest{From: next, Ranges: []shardapi.KeyRange{{Start: []byte("a"), End: []byte("z")}}, MaxBytes: 1 << 10}

@@ -55,7 +55,7 @@ func Connect(o shardclient.Options, connect func(shardclient.Options) *shardclie
 	for _, o.Shard = range o.Shard.Stripes {
 		stripes = append(stripes, connect(o))
 	}
-	return New(order, stripes)
+	return New(order, stripes, roundGap(o.Docket, o.Shard.Class.Policy()))
 }
 
 // ForCommand is Connect for an operator's command, which has no log.
@@ -79,14 +79,14 @@ type Client struct {
 	settler            *rounds.Asker[settlement]
 }
 
-// New returns a Client, which takes over the clients of the groups.
-func New(order Shard, stripes []Shard) *Client {
+// New returns a Client, which takes over the clients of the groups. Its rounds of reads begin at least gap apart.
+func New(order Shard, stripes []Shard, gap func() time.Duration) *Client {
 	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement]()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
-	c.running.Go(func() { c.settler.RunPaced(c.ctx, settleEvery, mostSettling, c.askToSettle) })
+	c.running.Go(func() { c.settler.RunPaced(c.ctx, gap, mostSettling, c.askToSettle) })
 	return c
 }
 
@@ -159,6 +159,12 @@ func (c *Client) stripeOf(op shardapi.Op, body []byte) (int, shardapi.Code) {
 	return number, shardapi.OK
 }
 
+// stripeOfGets goes by the first key, since all are of one stripe.
+func (c *Client) stripeOfGets(body []byte) (int, shardapi.Code) {
+	keys := codec.NewReader(body)
+	return c.stripeOf(shardapi.OpRange, etcdwire.AppendBytes(nil, 1, keys.Bytes()))
+}
+
 func isOneKey(start, end []byte) bool {
 	return len(end) == len(start)+1 && end[len(start)] == 0 && string(end[:len(start)]) == string(start) && len(start) > 0
 }
@@ -206,9 +212,8 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 			return c.readRange(ctx, q), nil
 		}
 		return c.readOne(ctx, stripe, code, q)
-	case shardapi.OpGets: // whose keys are all of one stripe
-		keys := codec.NewReader(q.Body)
-		stripe, code := c.stripeOf(shardapi.OpRange, etcdwire.AppendBytes(nil, 1, keys.Bytes()))
+	case shardapi.OpGets:
+		stripe, code := c.stripeOfGets(q.Body)
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpReadTxn:
 		stripe, code := c.stripeOf(q.Op, q.Body)

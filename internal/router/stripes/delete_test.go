@@ -45,7 +45,7 @@ func TestARangeDeleteWaitsNoLongerThanOtherWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				client := New(stuckGroup{}, []Shard{stuckGroup{}, stuckGroup{}})
+				client := New(stuckGroup{}, []Shard{stuckGroup{}, stuckGroup{}}, noGap)
 				defer client.Close()
 				body, _ := proto.Marshal(&pb.DeleteRangeRequest{Key: []byte("a"), RangeEnd: []byte("b"), PrevKv: c.prevKV})
 				caller := waitingCaller{codes: make(chan shardapi.Code, 1)}

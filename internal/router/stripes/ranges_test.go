@@ -27,7 +27,7 @@ func (g strandedGroup) Read(_ context.Context, q shardclient.Read) shardapi.Repl
 }
 
 func TestASerializableListNeedsNoOrderingGroup(t *testing.T) {
-	c := New(strandedGroup{}, []Shard{strandedGroup{revision: 9}, strandedGroup{revision: 7}})
+	c := New(strandedGroup{}, []Shard{strandedGroup{revision: 9}, strandedGroup{revision: 7}}, noGap)
 	defer c.Close()
 	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
 	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list}); reply.Code != shardapi.OK || reply.Revision != 7 {

@@ -4,19 +4,29 @@ import (
 	"context"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A linearizable read takes its revision from the ordering group, which settles the timed-out writes of all stripes (see shardapi.Permit).
-// A stripe need then only have reached its own last change. The reads that come within settleEvery share one question.
+// A stripe need then only have reached its own last change.
+//
+// Reads share that question, in rounds. Each round has the router ping its clients and look at every write that is open,
+// so rounds begin gapForEachWrite apart for each of those, up to the time for which the shard's class gathers.
 const (
-	settleEvery  = time.Millisecond
-	mostSettling = 8
+	gapForEachWrite = 125 * time.Microsecond
+	mostSettling    = 8
 )
+
+// roundGap returns how far apart a router's rounds must begin.
+func roundGap(docket *session.Docket, policy *topology.ClassPolicy) func() time.Duration {
+	return func() time.Duration { return min(time.Duration(1+docket.Open())*gapForEachWrite, policy.GatherFor) }
+}
 
 // A settlement is the frontier at a linearizable read, if code is OK.
 type settlement struct {
@@ -34,15 +44,35 @@ func (c *Client) askToSettle() settlement {
 	return settlement{Frontier: f}
 }
 
-// settle returns a frontier after which no write is applied whose client had given up when it was called.
-func (c *Client) settle(ctx context.Context) settlement {
-	round := c.settler.Next()
+// A Round is a question to the ordering group. It serves the reads whose clients called before it had begun.
+type Round struct {
+	client *Client
+	round  *rounds.Round[settlement]
+}
+
+// NextRound returns a round that begins after this call.
+func (c *Client) NextRound() Round { return Round{c, c.settler.Next()} }
+
+// Begun is closed once it has.
+func (r Round) Begun() <-chan struct{} { return r.round.Begun }
+
+// Borrow is the Client's, for a linearizable OpGets.
+func (r Round) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	number, code := r.client.stripeOfGets(q.Body)
+	if code != shardapi.OK {
+		return shardapi.Reply{Code: code}, nil
+	}
+	return r.read(ctx, number, q)
+}
+
+// settle returns a frontier after which no write is applied whose client had given up when the round began.
+func (r Round) settle(ctx context.Context) settlement {
 	select {
-	case <-round.Done:
-		return round.Answer
+	case <-r.round.Done:
+		return r.round.Answer
 	case <-ctx.Done():
 		return settlement{code: shardapi.Unknown}
-	case <-c.ctx.Done():
+	case <-r.client.ctx.Done():
 		return settlement{code: shardapi.NoLeader}
 	}
 }
@@ -59,11 +89,14 @@ func (c *Client) readOne(ctx context.Context, number int, code shardapi.Code, q 
 	if code != shardapi.OK {
 		return shardapi.Reply{Code: code}, nil
 	}
-	stripe := c.stripes[number]
 	if !q.Linearizable || !readsOnlyPresentKeys(q) {
-		return stripe.Borrow(ctx, q)
+		return c.stripes[number].Borrow(ctx, q)
 	}
-	s := c.settle(ctx)
+	return c.NextRound().read(ctx, number, q)
+}
+
+func (r Round) read(ctx context.Context, number int, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	c, stripe, s := r.client, r.client.stripes[number], r.settle(ctx)
 	if s.code != shardapi.OK {
 		return shardapi.Reply{Code: s.code}, nil
 	}
@@ -93,7 +126,7 @@ func readsOnlyPresentKeys(q shardclient.Read) bool {
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	if q.Linearizable {
-		s, enough := c.settle(ctx), true
+		s, enough := c.NextRound().settle(ctx), true
 		for number := 0; enough && s.code == shardapi.OK && number < len(c.stripes); number++ {
 			enough = c.speaksFor(&s.Frontier, number)
 		}

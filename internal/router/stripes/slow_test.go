@@ -29,7 +29,7 @@ func TestChangesThatAreSlowToFetchArrive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var sent atomic.Int64
-				c := New(busyGroup{}, []Shard{slowGroup{busyGroup{parity: 0, sent: &sent}}, busyGroup{parity: 1, sent: &sent}})
+				c := New(busyGroup{}, []Shard{slowGroup{busyGroup{parity: 0, sent: &sent}}, busyGroup{parity: 1, sent: &sent}}, noGap)
 				defer c.Close()
 				request := shardapi.ChangesRequest{From: 2, Ranges: []shardapi.KeyRange{{}}, MaxBytes: 1 << 10, Wait: wait}
 				for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(retryPause) {
@@ -67,7 +67,7 @@ func (g trailingGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Re
 
 func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := New(strandedGroup{}, []Shard{trailingGroup{strandedGroup{revision: 9}, 9}, trailingGroup{strandedGroup{revision: 7}, 0}})
+		c := New(strandedGroup{}, []Shard{trailingGroup{strandedGroup{revision: 9}, 9}, trailingGroup{strandedGroup{revision: 7}, 0}}, noGap)
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -77,3 +77,5 @@ func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
 		}
 	})
 }
+
+func noGap() time.Duration { return 0 }

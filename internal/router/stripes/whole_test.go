@@ -44,7 +44,7 @@ func TestALeaseIsListedWholeOrAsEnded(t *testing.T) {
 		"it is granted again":   {[]int64{9, 20}, []int64{-1, 20}, 20, 2},
 		"a stripe never has it": {[]int64{9}, []int64{-1}, 9, 1},
 	} {
-		c := New(&leasingGroup{ttls: test.order}, []Shard{&leasingGroup{key: "a", ttls: []int64{9}}, &leasingGroup{key: "b", ttls: test.stripe}})
+		c := New(&leasingGroup{ttls: test.order}, []Shard{&leasingGroup{key: "a", ttls: []int64{9}}, &leasingGroup{key: "b", ttls: test.stripe}}, noGap)
 		reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpLeaseTimeToLive, Body: etcdwire.AppendInt(nil, 2, 1), Linearizable: true})
 		c.Close()
 		var got pb.LeaseTimeToLiveResponse

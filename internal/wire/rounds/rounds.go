@@ -16,6 +16,7 @@ type Asker[T any] struct {
 
 // A Round is one asking.
 type Round[T any] struct {
+	Begun  chan struct{} // closed before the question is asked. Until then it is newer than any caller
 	Done   chan struct{} // closed once Answer is set, which it never is after Run has returned
 	Answer T
 }
@@ -28,7 +29,7 @@ func (a *Asker[T]) Next() *Round[T] {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.upcoming == nil {
-		a.upcoming = &Round[T]{Done: make(chan struct{})}
+		a.upcoming = &Round[T]{Begun: make(chan struct{}), Done: make(chan struct{})}
 		a.wake <- struct{}{} // Run has taken the last one
 	}
 	return a.upcoming
@@ -42,14 +43,14 @@ func (a *Asker[T]) Run(ctx context.Context, ask func() T) {
 }
 
 // RunPaced is Run with so many rounds under way at most, which begin a gap apart or more.
-func (a *Asker[T]) RunPaced(ctx context.Context, gap time.Duration, most int, ask func() T) {
+func (a *Asker[T]) RunPaced(ctx context.Context, gap func() time.Duration, most int, ask func() T) {
 	turn := make(chan struct{}, 1) // to begin the next round
 	var beganAt time.Time
 	var askers sync.WaitGroup
 	begin := func() *Round[T] {
 		turn <- struct{}{}
 		defer func() { <-turn }()
-		time.Sleep(gap - time.Since(beganAt))
+		time.Sleep(gap() - time.Since(beganAt))
 		round := a.begin(ctx)
 		beganAt = time.Now()
 		return round
@@ -62,6 +63,7 @@ func (a *Asker[T]) RunPaced(ctx context.Context, gap time.Duration, most int, as
 		})
 	}
 	askers.Wait()
+	close(a.Next().Begun) // which all later callers get
 }
 
 // begin waits for a round to have a caller. It returns nil if ctx ends first.
@@ -75,6 +77,7 @@ func (a *Asker[T]) begin(ctx context.Context) *Round[T] {
 	defer a.mu.Unlock()
 	round := a.upcoming
 	a.upcoming = nil
+	close(round.Begun)
 	return round
 }
 

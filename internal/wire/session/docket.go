@@ -225,6 +225,13 @@ func (d *Docket) pump(at time.Time) {
 	d.release(at.Sub(d.epoch))
 }
 
+// Open returns how many writes it must account for.
+func (d *Docket) Open() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.count
+}
+
 // Keeps reports whether the router is a holder of permits.
 func (d *Docket) Keeps() bool {
 	d.mu.Lock()
