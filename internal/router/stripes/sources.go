@@ -22,8 +22,8 @@ const (
 	leastSourceBytes = 128 << 10
 	// Each changed stripe costs a request. So when the frontier shows several, the tail pauses this long for each
 	// beyond the first, and the next requests each bring more changes.
-	frontierPause = 500 * time.Microsecond
-	maxDues       = 1024
+	frontierPause, longestPause = 500 * time.Microsecond, 20 * time.Millisecond
+	maxDues                     = 1024
 )
 
 // A source holds the changes that a tail has read from one stripe.
@@ -92,7 +92,7 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		}
 		t.mu.Unlock()
 		if t.news.send(); changed > 1 {
-			pause.For(ctx, time.Duration(changed-1)*frontierPause)
+			pause.For(ctx, min(time.Duration(changed-1)*frontierPause, longestPause))
 		}
 	}
 }
