@@ -37,7 +37,8 @@ type peer struct {
 	part context.CancelFunc
 
 	// The core's lock guards these.
-	conn      *link.Conn  // nil while there is none
+	conn      *link.Conn // nil while there is none
+	trips     tripMeter
 	listening int         // connections that it has dialed
 	common    commonIndex // as it last said, when it led
 }

@@ -73,7 +73,7 @@ func (c *core) tickLoop() {
 	if c.self.Shard.Class.Policy().Protected {
 		starved = criticalStarvedAfter
 	}
-	for c.await(c.ticks.timer.C) {
+	for measuredAt := c.now(); c.await(c.ticks.timer.C); {
 		if err := c.log.Err(); err != nil {
 			c.fail(err) // it failed outside an append, and might not be appended to again
 		}
@@ -84,6 +84,10 @@ func (c *core) tickLoop() {
 				n.Stranded()
 			}
 			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now()) / starved))
+			if now := c.now(); now-measuredAt >= tripEvery {
+				measuredAt = now
+				c.measureTripsLocked(n, now)
+			}
 			c.ticks.ring(n, c.now())
 			c.proposer.Tick(n, c.now())
 			c.proposer.WatchFollowers(n, c.log.BytesThrough, c.now())

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -30,9 +31,10 @@ type Message struct {
 	Proven      bool
 	Idle        bool // the sender leads, and beats slowly
 
-	DiskTicks, ApplyTicks int // the ages of the sender's oldest jobs
-	Lateness              int // see Node.Late
-	Unreached             Set // replicas that its routers cannot reach
+	DiskTicks, ApplyTicks int           // the ages of the sender's oldest jobs
+	Lateness              int           // see Node.Late
+	Distance              time.Duration // its round trip to a quorum, or 0 if that is not known
+	Unreached             Set           // replicas that its routers cannot reach
 
 	Raft     *raftpb.Message
 	Report   *Report
@@ -72,7 +74,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Unreached)), m.Proven, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -110,8 +112,8 @@ func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{
 		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), AppliedTerm: r.Uint(),
-		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()), Unreached: Set(r.Uint()),
-		Proven: r.Bool(), Idle: r.Bool(),
+		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()),
+		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), Idle: r.Bool(),
 	}
 	switch kind := r.Byte(); kind {
 	case plainMessage:

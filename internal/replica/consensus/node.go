@@ -236,7 +236,7 @@ func (n *Node) Step(m Message) {
 		return
 	}
 	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
-	from.diskTicks, from.applyTicks, from.lateness = m.DiskTicks, m.ApplyTicks, m.Lateness
+	from.diskTicks, from.applyTicks, from.lateness, from.distance = m.DiskTicks, m.ApplyTicks, m.Lateness, m.Distance
 	n.learnCommit(Position{Term: m.AppliedTerm, Index: m.Applied})
 	switch {
 	case m.Raft != nil:
@@ -410,7 +410,7 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
-	m.AppliedTerm, m.Lateness = n.applied.Term, n.examiner.lateness
+	m.AppliedTerm, m.Lateness, m.Distance = n.applied.Term, n.examiner.lateness, n.examiner.distance
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m

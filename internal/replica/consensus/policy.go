@@ -10,7 +10,7 @@ import (
 // In order of urgency:
 //
 //   - It is sick and has stalled, or routers cannot reach it: at once. If it is stranded, any replica that is not will do.
-//   - It is sick, or in a critical shard's way: after the cooldown.
+//   - It is sick, far from its peers, or in a critical shard's way: after the cooldown.
 //   - Another replica is better placed: after spreadFactor cooldowns, or after one if the shard has only just started.
 //
 // The cooldown is how long the successor must have been healthy under this leader, so leadership does not
@@ -78,12 +78,14 @@ func (p *policy) tickPolicy() {
 		}
 	case illness != "":
 		p.handOverAfter(p.cooldown(), slices.Concat(p.Better, p.members.voters), string(illness))
+	case p.examiner.isFar(p.id):
+		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better, p.members.voters), "it is far from its peers")
 	case p.InTheWay:
-		p.handOverAfter(p.cooldown(), p.Better, "to leave this machine to a critical shard")
+		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better), "to leave this machine to a critical shard")
 	case !p.followed:
-		p.handOverAfter(p.cooldown(), p.Better, "to start with leaders spread over machines")
+		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better), "to start with leaders spread over machines")
 	default:
-		p.handOverAfter(spreadFactor*p.cooldown(), p.Better, "to spread leaders over machines")
+		p.handOverAfter(spreadFactor*p.cooldown(), p.examiner.near(p.Better), "to spread leaders over machines")
 	}
 }
 

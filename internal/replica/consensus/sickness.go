@@ -1,6 +1,9 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // A leader judges every voter, itself too, by comparing how long work waits there with how long it waits on
 // the others. So overload, or a stall that all share, makes nobody sick.
@@ -52,8 +55,9 @@ type examiner struct {
 	reach *reach
 
 	charts         map[uint64]*chart
-	lateness       int // see Late
-	answeringTicks int // how long large replies have lately held up this replica's state
+	lateness       int           // see Late
+	distance       time.Duration // Message.Distance
+	answeringTicks int           // how long large replies have lately held up this replica's state
 }
 
 func (x *examiner) startCharts() {

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -44,6 +45,7 @@ type peer struct {
 	proven                bool
 	diskTicks, applyTicks int // the ages of its oldest jobs
 	lateness              int
+	distance              time.Duration
 	unreached             Set // by its routers
 
 	nextProbeAt int // see probes.go

@@ -236,6 +236,14 @@ func (c *Conn) Resent() uint32 {
 	return c.quick.Resent()
 }
 
+// SteadyTrip is quick.Socket's, or 0.
+func (c *Conn) SteadyTrip() time.Duration {
+	if c.quick == nil {
+		return 0
+	}
+	return c.quick.SteadyTrip()
+}
+
 // SilentFor returns how long Receive has been waiting for the peer's next bytes, or 0 if it is not.
 func (c *Conn) SilentFor() time.Duration {
 	if since := c.intake.waitingSince.Load(); since != 0 {

@@ -2,5 +2,10 @@
 
 package quick
 
+import "time"
+
 // Resent is known only on Linux.
 func (*Socket) Resent() (segments uint32) { return 0 }
+
+// SteadyTrip is known only on Linux.
+func (*Socket) SteadyTrip() time.Duration { return 0 }

@@ -1,0 +1,29 @@
+package quick
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// tcpInfo is zero for a closed socket.
+func (s *Socket) tcpInfo() (info unix.TCPInfo) {
+	_ = s.raw.Control(func(fd uintptr) {
+		if got, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
+}
+
+// Resent returns how many segments the system has had to send again. One that then arrived twice was not lost, and does not count.
+func (s *Socket) Resent() (segments uint32) {
+	info := s.tcpInfo()
+	return info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)
+}
+
+// SteadyTrip returns the part of the round trip that does not vary, as queues and busy cores make it do.
+func (s *Socket) SteadyTrip() time.Duration {
+	info := s.tcpInfo()
+	return time.Duration(max(info.Rtt-min(2*info.Rttvar, info.Rtt), min(info.Min_rtt, info.Rtt))) * time.Microsecond
+}
