@@ -50,7 +50,7 @@ func (s *shard) newGetWays(source gets.Source) (ways []getWay) {
 	if s.Class.Policy().RationsWork {
 		turns = rationedGets
 	}
-	turns /= min(len(groups), mostTurnShares)
+	turns = max(turns/len(groups), min(turns/mostTurnShares, leastBatchedGets))
 	for _, group := range groups {
 		ways = append(ways, getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]})
 	}

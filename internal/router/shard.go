@@ -41,7 +41,8 @@ const maxPageReads, rationedPageReads = 32, 4
 const maxGets, rationedGets = 1024, 128
 
 // maxBatchedGets is maxGets for those that go in batches. They are 200,000 a second at 40 ms each.
-const maxBatchedGets = 8192
+// Stripes divide them, down to leastBatchedGets.
+const maxBatchedGets, leastBatchedGets = 8192, 128
 
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2

@@ -40,6 +40,7 @@ var Crowded = shardapi.Reply{Code: shardapi.Refused, RetryAfter: 100 * time.Mill
 // A Proposer is a replica's queue of writes.
 type Proposer struct {
 	policy  *topology.ClassPolicy
+	stripes int // of its shard, or 1
 	term    uint64
 	serving bool
 
@@ -63,7 +64,17 @@ type Proposer struct {
 
 // New returns the Proposer of a replica that does not lead.
 func New(policy *topology.ClassPolicy) *Proposer {
-	return &Proposer{policy: policy, creditor: newCreditor(policy), namedCommit: map[uint64]uint64{}}
+	p := &Proposer{policy: policy, namedCommit: map[uint64]uint64{}}
+	p.Stripe(1)
+	return p
+}
+
+// Stripe makes a new Proposer that of one of so many stripes.
+func (p *Proposer) Stripe(of int) {
+	if p.stripes = of; p.policy.Floods {
+		p.gatherer.longer = min(time.Duration(of)*p.policy.GatherFor, longestGathering) - p.policy.GatherFor
+	}
+	p.creditor = p.newCreditor()
 }
 
 // SetRole empties the queue if leadership has begun or ended. Writes that are
@@ -79,7 +90,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	p.readGatherer.restart()
 	p.term, p.serving, p.busyAt = term, serving, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
-	p.creditor = newCreditor(p.policy)
+	p.creditor = p.newCreditor()
 	if p.growth.Store(0); p.permits != nil {
 		p.beginPermits(now)
 	}
