@@ -15,6 +15,9 @@ const (
 	refreshEvery = 20 * time.Millisecond
 	// A holder gets no permit while it has yet to acknowledge so many.
 	mostUnheard = 4
+	// A floor also rules out the other holders' writes of that age. On starved machines those are all that are under way, and a
+	// silence is often the leader's own. So each doubles the wait for the next, up to mostDoublings, and each calmFor without one halves it.
+	mostDoublings, calmFor = 4, 5 * time.Second
 )
 
 // An Ordering is what the Proposer of an ordering group needs of its replica. Neither function may block.
@@ -33,9 +36,20 @@ type permits struct {
 	reads   []heldRead // oldest first
 
 	waveAt, tickAt time.Duration
+	silences       silences
 	revision       int64          // the highest in a Release
 	void           shardapi.Stamp // no read goes on until the floor is above this
 	committed      shardapi.Stamp // the latest floor that is known to be
+}
+
+// silences are those that have lately cost a floor.
+type silences struct {
+	count  int
+	lastAt time.Duration
+}
+
+func (s silences) doublings(now time.Duration) int {
+	return max(s.count-int((now-s.lastAt)/calmFor), 0)
 }
 
 // A heldRead waits until every holder has released a permit that is later than after.
@@ -163,19 +177,28 @@ func (p *Proposer) tickPermits(n *consensus.Node, now time.Duration) {
 	}
 }
 
-// awaitsHolder reports whether a read must go on waiting. A floor costs more than an overtaken write, so a holder has twice a recall's time.
+// awaitsHolder reports whether a read must go on waiting.
 func (p *Proposer) awaitsHolder(read heldRead, now time.Duration) (awaits bool) {
+	doublings := p.permits.silences.doublings(now)
 	for _, r := range slices.Backward(p.permits.holders) {
 		switch h := &r.holding; {
 		case h.released > read.after:
-		case h.released < h.given && now-h.silentSince >= 2*p.slack(r):
-			h.wasLate = true
+		case h.released < h.given && now-h.silentSince >= p.patience(r, doublings):
+			h.wasLate, p.permits.silences = true, silences{min(doublings+1, mostDoublings), now}
 			p.permits.revoke(r)
 		default:
 			awaits = true
 		}
 	}
 	return awaits
+}
+
+// patience returns how long a holder may be silent. A floor costs more than an overtaken write, so that is at least twice a recall's time.
+func (p *Proposer) patience(r *Router, doublings int) time.Duration {
+	if p.policy.Protected {
+		doublings = 0
+	}
+	return 2 * max(p.slack(r), leastSlack<<doublings)
 }
 
 // sendWave gives the holders a new permit, if one is due.
