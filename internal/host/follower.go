@@ -102,7 +102,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 }
 
 func (f *follower) giveWay(c *topology.Cluster) {
-	if err := f.priority.GiveWay(f.self.Class, f.site.processesIn(c)); err != nil {
+	if err := f.priority.GiveWay(f.self, f.site.processesIn(c)); err != nil {
 		f.log.Warn("the CPU priority could not be set", "error", err)
 	}
 }

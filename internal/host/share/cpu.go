@@ -39,12 +39,15 @@ func TakeCores(ctx context.Context, class topology.Class) {
 // A Priority is how far the calling process has stepped back.
 type Priority struct{ nice int }
 
-// GiveWay lowers the priority to what a class has among its neighbours. It never raises it, which only root could.
-func (p *Priority) GiveWay(class topology.Class, neighbours []topology.Process) error {
-	policy := class.Policy()
+// GiveWay lowers the priority to what a process has among its neighbours. It never raises it, which only root could.
+func (p *Priority) GiveWay(self topology.Process, neighbours []topology.Process) error {
+	policy := self.Class.Policy()
 	nice := policy.Nice
 	if policy.Floods && crowded(neighbours, runtime.NumCPU()) {
 		nice = crowdedNice
+	}
+	if self.Kind == topology.ReplicaKind && len(self.Shard.Stripes) > 0 { // every stripe waits for an ordering group, whose work no flood raises much
+		nice = min(nice, topology.Normal.Policy().Nice)
 	}
 	if nice <= p.nice || !anythingToProtect(neighbours) {
 		return nil
