@@ -13,6 +13,8 @@ const (
 	maxItems = 16384
 	MaxCost  = 256 << 20
 	MaxWait  = 3 * time.Second
+	// The queues for a shard's stripes divide the first two, into at most so many parts.
+	mostParts = 32
 
 	// An impatient level is also overloaded in two more cases:
 	//   - Its backlog has grown for growingPeriods in a row. A client that waits for its answers cannot cause that.
@@ -52,6 +54,7 @@ const (
 // its next item may start, and the earliest goes first.
 type level[T any] struct {
 	levelPolicy
+	parts int
 
 	flows   map[Flow]*flow[T]
 	waiting flowHeap[T]
@@ -95,7 +98,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		l.moveStart(f, l.clock-headStart)
 	}
 
-	full := l.items >= maxItems || l.cost >= MaxCost
+	full := l.isFull(1)
 	if full || l.impatient && len(l.waiting) >= crowdFlows && l.items >= len(l.waiting)*5/4 {
 		l.overload(now)
 	}
@@ -111,7 +114,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	switch {
 	case flooding && (full || l.wouldWait(f, part)),
 		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
-		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
+		l.isFull(2):
 		if l.overload(now); greedy {
 			l.bars.set(&f.bar, now+l.barTime(now, f, cost, floodQueue))
 		}
@@ -123,6 +126,11 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	l.items++
 	l.cost += cost
 	return true
+}
+
+// isFull reports whether the level holds its part of the limits so many times.
+func (l *level[T]) isFull(times int) bool {
+	return l.items*l.parts >= times*maxItems || l.cost*int64(l.parts) >= int64(times)*MaxCost
 }
 
 // wouldWait reports whether a flooding flow's next item would wait too long. part is the allowed wait, as a fraction

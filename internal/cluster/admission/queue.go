@@ -31,10 +31,13 @@ type Queue[T any] struct {
 }
 
 // NewQueue returns an empty queue.
-func NewQueue[T any]() *Queue[T] {
+func NewQueue[T any]() *Queue[T] { return NewStripeQueue[T](1) }
+
+// NewStripeQueue returns an empty queue for one of so many stripes.
+func NewStripeQueue[T any](stripes int) *Queue[T] {
 	q := &Queue[T]{}
 	for i := range q.levels {
-		q.levels[i] = level[T]{levelPolicy: levelPolicies[i], flows: map[Flow]*flow[T]{}}
+		q.levels[i] = level[T]{levelPolicy: levelPolicies[i], parts: min(stripes, mostParts), flows: map[Flow]*flow[T]{}}
 	}
 	return q
 }

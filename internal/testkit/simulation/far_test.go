@@ -6,9 +6,8 @@ import (
 )
 
 func TestLeadershipLeavesAFarReplicaAndStaysAway(t *testing.T) {
-	eachShard(t, func(w *world, seed uint64) {
-		w.runFor(35 * time.Second) // until the leader is where it belongs
-		far, term := w.leader(), w.highestTerm()
+	eachBusyShard(t, func(w *world, far *machine, seed uint64) {
+		term := w.highestTerm()
 		setTrips := func(amongOthers time.Duration) {
 			for _, m := range w.machines {
 				m.process.node.SetTrips(func(to uint64) time.Duration {
@@ -27,7 +26,7 @@ func TestLeadershipLeavesAFarReplicaAndStaysAway(t *testing.T) {
 		if w.runFor(10 * time.Second); w.leader() == far {
 			t.Errorf("seed %d: the far replica still leads", seed)
 		}
-		if seed < 2 && w.runUntil(130*time.Second, func() bool { return w.leader() == far }) {
+		if w.runUntil(130*time.Second, func() bool { return w.leader() == far }) {
 			t.Errorf("seed %d: leadership returned to the far replica", seed)
 		}
 	})

@@ -48,7 +48,7 @@ func startRouter(w *world, docket *session.Docket) *router {
 	r := &router{world: w, docket: docket, connections: make([]*connection, len(w.machines))}
 	r.line = &line{router: r, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
 	r.writer = session.NewWriter(session.Options{
-		NewID: w.rand.Uint64, ToStripe: w.shard != nil && w != w.shard.order, Docket: docket,
+		NewID: w.rand.Uint64, Stripes: w.fellowStripes(), Docket: docket,
 		Heard: func(line presence.Line, open bool) {
 			r.writer.Heard(line, open, r.now)
 			r.finish()
@@ -185,4 +185,12 @@ func (c *caller) Done(reply shardapi.Reply) {
 		c.returned = true
 		c.done(reply)
 	}
+}
+
+// fellowStripes returns how many stripes a stripe's shard has, and 0 for any other group.
+func (w *world) fellowStripes() int {
+	if w.shard == nil || w == w.shard.order {
+		return 0
+	}
+	return len(w.shard.stripes)
 }

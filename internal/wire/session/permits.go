@@ -9,7 +9,7 @@ import (
 // This is how a Writer uses its Docket, if it has one.
 
 // drivesDocket reports whether the Writer's group is the one that gives out permits.
-func (w *Writer) drivesDocket() bool { return w.options.Docket != nil && !w.options.ToStripe }
+func (w *Writer) drivesDocket() bool { return w.options.Docket != nil && w.options.Stripes == 0 }
 
 // hasPermit reports whether writes should leave the queue. None goes to a stripe that would take it and not run it,
 // since each that was given up there would hold up the reads of all stripes.

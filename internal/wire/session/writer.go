@@ -38,9 +38,9 @@ const (
 
 // Options configure a Writer.
 type Options struct {
-	NewID    func() uint64 // returns a random number
-	Epoch    time.Time     // the zero of the Writer's clock
-	ToStripe bool
+	NewID   func() uint64 // returns a random number
+	Epoch   time.Time     // the zero of the Writer's clock
+	Stripes int           // of the shard, if the group is one of them, or else 0
 	// Heard is called on another goroutine with news of a client. It must call the Writer's Heard.
 	Heard func(line presence.Line, open bool)
 	// Docket is set for a router's Writers to the groups of a striped shard. When it has a permit that the
@@ -95,7 +95,7 @@ type Ended struct {
 
 // NewWriter returns a Writer that begins to wait for a leader.
 func NewWriter(o Options, now time.Duration) *Writer {
-	return &Writer{options: o, queue: admission.NewQueue[*Write](), floor: 1, leaderLost: now}
+	return &Writer{options: o, queue: admission.NewStripeQueue[*Write](max(o.Stripes, 1)), floor: 1, leaderLost: now}
 }
 
 // TakeEnded appends the outcomes since its last call to list. Their callers must be told, outside the lock.
@@ -153,7 +153,7 @@ func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 		w.begin(s.Write, s.Packed, now)
 	}
 	parts := flushParts
-	if w.options.ToStripe {
+	if w.options.Stripes > 0 {
 		parts = stripeFlushParts
 	}
 	if w.urgent || w.unflushed*parts >= w.outstanding {

@@ -83,8 +83,12 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	stripes := 0
+	if whole := o.Shard.Whole; whole != nil {
+		stripes = len(whole.Stripes)
+	}
 	c.writer = session.NewWriter(session.Options{
-		NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Heard: c.heard,
+		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, Heard: c.heard,
 		Docket: o.Docket, Permitted: func() { go c.update(c.writer.Tick) },
 	}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
