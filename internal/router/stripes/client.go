@@ -50,12 +50,12 @@ func Connect(o shardclient.Options, connect func(shardclient.Options) *shardclie
 		return connect(o)
 	}
 	o.Docket = session.NewDocket(time.Now)
-	order := connect(o)
+	order, gap := connect(o), roundGap(o.Docket, o.Shard)
 	var stripes []Shard
 	for _, o.Shard = range o.Shard.Stripes {
 		stripes = append(stripes, connect(o))
 	}
-	return New(order, stripes, roundGap(o.Docket, o.Shard.Class.Policy()))
+	return New(order, stripes, gap)
 }
 
 // ForCommand is Connect for an operator's command, which has no log.

@@ -17,15 +17,22 @@ import (
 // A stripe need then only have reached its own last change.
 //
 // Reads share that question, in rounds. Each round has the router ping its clients and look at every write that is open,
-// so rounds begin gapForEachWrite apart for each of those, up to the time for which the shard's class gathers.
+// so rounds begin gapForEachWrite apart for each of those, up to the time for which the shard's class gathers. A round
+// also asks each stripe once, so a flood's class allows that time for every stripesToAGap stripes.
 const (
-	gapForEachWrite = 125 * time.Microsecond
-	mostSettling    = 8
+	gapForEachWrite           = 125 * time.Microsecond
+	stripesToAGap, longestGap = 8, 20 * time.Millisecond
+	mostSettling              = 8
 )
 
 // roundGap returns how far apart a router's rounds must begin.
-func roundGap(docket *session.Docket, policy *topology.ClassPolicy) func() time.Duration {
-	return func() time.Duration { return min(time.Duration(1+docket.Open())*gapForEachWrite, policy.GatherFor) }
+func roundGap(docket *session.Docket, shard *topology.Shard) func() time.Duration {
+	policy := shard.Class.Policy()
+	most := policy.GatherFor
+	if policy.Floods {
+		most = max(most, min(most*time.Duration(len(shard.Stripes))/stripesToAGap, longestGap))
+	}
+	return func() time.Duration { return min(time.Duration(1+docket.Open())*gapForEachWrite, most) }
 }
 
 // A settlement is the frontier at a linearizable read, if code is OK.

@@ -46,6 +46,7 @@ type applyJob struct {
 func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
+	p.proposer.Stripe(max(m.fellowStripes(), 1))
 	if m.process = p; m.shard != nil && m.world == m.shard.order {
 		p.proposer.Order(proposer.Ordering{
 			State:  func() (uint64, int64) { return p.store.Stats().Epoch, p.store.Stats().Revision },
