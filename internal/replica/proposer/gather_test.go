@@ -10,7 +10,11 @@ import (
 // entriesFor plays writes against a critical shard whose commits take 400 µs, a step of 10 µs at a time.
 // It returns the entries made, and the longest that a write was held back after the first few.
 func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int, longestWait time.Duration) {
-	p := &Proposer{policy: topology.Critical.Policy(), proposedAt: -time.Hour}
+	return entriesOf(New(topology.Critical.Policy()), arrivals)
+}
+
+func entriesOf(p *Proposer, arrivals func(now time.Duration, answered int) int) (entries int, longestWait time.Duration) {
+	p.proposedAt = -time.Hour
 	for now := time.Duration(0); now < time.Second; now += 10 * time.Microsecond {
 		answered := 0
 		if len(p.proposed) > 0 && now-p.proposed[0].proposedAt >= 400*time.Microsecond {
@@ -21,6 +25,7 @@ func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int
 				p.queue = []*Batch{{receivedAt: now}}
 			}
 			p.queue[0].writes = append(p.queue[0].writes, make([]pendingWrite, n)...)
+			p.busyAt = now
 			p.countCalls()
 		}
 		if len(p.queue) > 0 && p.gathering(now) == 0 {
@@ -58,5 +63,27 @@ func TestWritesOnTheirOwnSchedulesShareEntries(t *testing.T) {
 	})
 	if most := topology.Critical.Policy().GatherFor; entries > int(time.Second/most)+10 || wait > most {
 		t.Errorf("%d entries in a second, and a wait of %v", entries, wait)
+	}
+}
+
+func TestAStripeGathersLongerWhileWritesKeepComing(t *testing.T) {
+	play := func(every time.Duration, each int) (entries int, longestWait time.Duration) {
+		p := New(topology.Bulk.Policy())
+		p.Stripe(16)
+		return entriesOf(p, func(now time.Duration, _ int) int {
+			if now%every == 0 {
+				return each
+			}
+			return 0
+		})
+	}
+	if entries, wait := play(3*time.Millisecond, 2); entries > int(time.Second/longestGathering)+8 || wait > longestGathering {
+		t.Errorf("a steady load made %d entries in a second, and waited %v", entries, wait)
+	}
+	if _, wait := play(20*time.Millisecond, 3); wait > lullGatherings*topology.Bulk.Policy().GatherFor {
+		t.Errorf("writes waited %v into a lull", wait)
+	}
+	if _, wait := play(20*time.Millisecond, 1); wait > 0 {
+		t.Errorf("a lone write waited %v", wait)
 	}
 }
