@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const (
@@ -168,6 +169,7 @@ func (b *Batcher) ring() {
 
 // run serves a batch. That takes gets until then, so those that came in one read of a socket mostly stay together.
 func (b *Batcher) run(batch *batch) {
+	warm.Stack()
 	defer batch.recycle()
 	if batch.begun != nil {
 		<-batch.begun

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"example.com/keyspace.git/internal/wire/presence"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // pings is what a server knows of when its client was last there.
@@ -96,6 +97,7 @@ func (p *pings) wakeLocked(open bool) {
 	if waiting := p.waiting; len(waiting) > 0 {
 		p.waiting = nil
 		go func() {
+			warm.Stack()
 			for _, then := range waiting {
 				then(open)
 			}

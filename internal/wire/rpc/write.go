@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const (
@@ -66,6 +68,7 @@ func (t *transport) settingsLocked(settings []http2.Setting) {
 
 // write sends output until none is left.
 func (t *transport) write() {
+	warm.Stack()
 	t.declined = false
 	t.send(nil, true) // what writeUntil has left
 	for t.writeOnce(time.Time{}) {

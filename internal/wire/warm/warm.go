@@ -50,3 +50,11 @@ func (p *Pool[T]) Get() *T {
 
 // Put takes an object back.
 func (p *Pool[T]) Put(object *T) { p.pool.Put(object) }
+
+// Stack gives a new goroutine the stack that a write under TLS needs. It would else be copied several times, ever deeper in calls.
+//
+//go:noinline
+func Stack() {
+	var room [6 << 10]byte
+	Memory(unsafe.Pointer(&room), 0)
+}
