@@ -57,6 +57,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [refusing-without-the-lock](refusing-without-the-lock.md): A refusal does not take the queue's lock.
 - [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
 - [regular-keys](regular-keys.md): Nodes' renewals are told from a flood that looks like them.
+- [renewals-of-256000-nodes](renewals-of-256000-nodes.md): Regular keys get more than an equal share, and their credit grows to suit a slow disk.
 - [one-account](one-account.md): One account has all that a request costs.
 - [a-second-search-for-loads](a-second-search-for-loads.md): Each call was tried in bulk beside renewals.
 - [the-end-of-the-budget](the-end-of-the-budget.md): The last of a shard's budget is for quiet tenants.
