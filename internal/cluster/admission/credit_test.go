@@ -277,3 +277,18 @@ func TestARouterThatWasIdleBeginsAFloodWithAnEqualPart(t *testing.T) {
 		t.Errorf("it was left with %d of %d", idle.Grant.Credit, c.Total())
 	}
 }
+
+func TestRelaxedCreditNeverStallsTheShardAndTightensAgain(t *testing.T) {
+	eachSeed(t, 20*ms, 2*ms, 150_000, func(t *testing.T, p *pipeline) {
+		p.credit.Relax(true)
+		for p.run(time.Second); p.now < 7*time.Second; p.run(10 * ms) {
+			if p.credit.Total() < 1<<20 {
+				t.Fatalf("the credit was %d at %v", p.credit.Total(), p.now)
+			}
+		}
+		p.expect(t, "relaxed", time.Second, 0.97, 45*ms)
+		p.credit.Relax(false)
+		p.run(200 * ms)
+		p.expect(t, "tight", 2*time.Second, 0.85, 25*ms)
+	})
+}

@@ -68,11 +68,11 @@ type level[T any] struct {
 	bars            bars
 	spread          hints // of the bars' ends
 
-	period         time.Duration // when the current one began
-	served, weight float64       // the sums of the flows'
-	advanced       float64       // the clock's advance, which fades as those do
-	costBefore     int64         // at the start of the period
-	grownFor       int           // periods
+	period                time.Duration // when the current one began
+	asked, served, weight float64       // the sums of the flows'
+	advanced              float64       // the clock's advance, which fades as those do
+	costBefore            int64         // at the start of the period
+	grownFor              int           // periods
 
 	stats LevelStats
 }
@@ -85,7 +85,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	l.weight, f.weight = l.weight+1-f.weight, 1
 	excess := (f.asked - l.served/l.weight) / float64(cost) // requests over an equal share
 	greedy := excess > slackRequests
-	f.asked += float64(cost)
+	l.ask(f, cost)
 
 	// A flow that asks again while it is waiting uses up its head start. So the flows of a new flood
 	// fall behind quiet ones even before they count as greedy.
@@ -181,6 +181,11 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 	return w
 }
 
+func (l *level[T]) ask(f *flow[T], cost int64) {
+	f.asked += float64(cost)
+	l.asked += float64(cost)
+}
+
 func (l *level[T]) serve(f *flow[T], cost int64) {
 	l.fade(f)
 	f.served += float64(cost)
@@ -191,7 +196,7 @@ func (l *level[T]) serve(f *flow[T], cost int64) {
 func (l *level[T]) charge(id Flow, cost int64) {
 	if f := l.flows[id]; f != nil {
 		l.serve(f, cost)
-		f.asked += float64(cost)
+		l.ask(f, cost)
 		l.moveStart(f, f.start+cost)
 	}
 }
@@ -244,7 +249,7 @@ func (l *level[T]) age(now time.Duration) {
 	before := l.period
 	l.period = now.Truncate(period)
 	kept := keptAfter(l.period - before)
-	l.served, l.weight, l.advanced = kept*l.served, kept*l.weight, kept*l.advanced
+	l.asked, l.served, l.weight, l.advanced = kept*l.asked, kept*l.served, kept*l.weight, kept*l.advanced
 
 	if l.grownFor++; l.cost <= l.costBefore+l.costBefore/20 || float64(l.cost) < l.served/10 {
 		l.grownFor = 0
@@ -291,7 +296,7 @@ func (l *level[T]) flow(id Flow) *flow[T] {
 		f = &flow[T]{bar: bar{flow: id}, start: math.MinInt64, period: l.period}
 		l.flows[id] = f
 	}
-	f.asked += float64(f.bar.asked.Swap(0))
+	l.ask(f, f.bar.asked.Swap(0))
 	l.fade(f)
 	return f
 }

@@ -69,6 +69,16 @@ func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, 
 // Overload marks a level as overloaded, for an owner that can tell a flood sooner than the queue does.
 func (q *Queue[T]) Overload(now time.Duration, l Level) { q.levels[l].overload(now) }
 
+// Swamped reports whether an overloaded level is asked for over twice the cost that it serves.
+func (q *Queue[T]) Swamped(now time.Duration) bool {
+	for i := range q.levels {
+		if l := &q.levels[i]; now < l.overloadedUntil && l.asked > 2*l.served {
+			return true
+		}
+	}
+	return false
+}
+
 // RetryHint returns a time after which to try a refused request again.
 func (q *Queue[T]) RetryHint() time.Duration { return q.hints.around(retryHint) }
 

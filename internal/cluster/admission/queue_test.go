@@ -342,3 +342,14 @@ func TestABarCostsAFlowOfLargeRequestsLittleOfItsShare(t *testing.T) {
 		t.Errorf("it got %.2f of a share", share)
 	}
 }
+
+func TestOnlyAFloodFarPastCapacitySwampsAQueue(t *testing.T) {
+	for _, flows := range []int{1, 20_000} {
+		for rate, want := range map[float64]bool{13_000: false, 40_000: true} {
+			s := newSimulation(17, 10_000*eventCost, &source{level: Bulk, flows: flows, cost: eventCost, rate: rate})
+			if s.run(3 * time.Second); s.queue.Swamped(s.now) != want {
+				t.Errorf("%v a second from %d flows: want swamped to be %v", rate, flows, want)
+			}
+		}
+	}
+}

@@ -112,7 +112,7 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	if p.recalls.admit(from, received, now); received.Len() == 0 {
 		return
 	}
-	p.creditor.received(from, received)
+	p.creditor.received(from, received, now)
 	p.growth.Add(received.Growth)
 	p.lastBatch(now).absorb(received)
 	p.countCalls()

@@ -47,9 +47,10 @@ func (c *credit) spend(cost int, now time.Duration) {
 func (c *credit) answered(trip time.Duration) { c.trips, c.answers = c.trips+trip, c.answers+1 }
 
 // demand adds a Demand to the writes that are about to be flushed, if one is due.
-func (c *credit) demand(conn Conn, flows int, now time.Duration) {
+func (c *credit) demand(conn Conn, queue *admission.Queue[*Write], now time.Duration) {
 	if now-c.demandAt >= demandEvery {
-		conn.Queue(shardapi.FrameDemand, shardapi.Demand{Flows: flows, RoundTrip: c.trips / time.Duration(max(c.answers, 1))}.Append)
+		trip := c.trips / time.Duration(max(c.answers, 1))
+		conn.Queue(shardapi.FrameDemand, shardapi.Demand{Flows: queue.Flows(), RoundTrip: trip, Swamped: queue.Swamped(now)}.Append)
 		c.trips, c.answers, c.demandAt = 0, 0, now
 	}
 }

@@ -236,7 +236,7 @@ func (w *Writer) Pump(now time.Duration) {
 
 func (w *Writer) flush(now time.Duration) {
 	if w.unflushed > 0 {
-		w.credit.demand(w.conn, w.queue.Flows(), now)
+		w.credit.demand(w.conn, w.queue, now)
 		w.unflushed, w.urgent = 0, false
 		w.conn.Flush()
 	}

@@ -10,17 +10,19 @@ import (
 type Demand struct {
 	Flows     int           // that have writes waiting in the router
 	RoundTrip time.Duration // the mean of the writes answered since the last Demand, or 0
+	Swamped   bool          // it refuses most of what it is asked. Protocol 8 does not say
 }
 
 // Append appends the demand's encoding to b.
 func (d Demand) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(b, uint64(d.Flows)), uint64(d.RoundTrip.Microseconds()))
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, uint64(d.Flows)), uint64(d.RoundTrip.Microseconds())), d.Swamped)
 }
 
 // ParseDemand decodes what Demand.Append wrote.
 func ParseDemand(b []byte) (Demand, error) {
 	r := codec.NewReader(b)
 	d := Demand{Flows: int(uint32(r.Uint())), RoundTrip: time.Duration(uint32(r.Uint())) * time.Microsecond}
+	d.Swamped = r.Len() > 0 && r.Bool()
 	return d, r.Err()
 }
 
