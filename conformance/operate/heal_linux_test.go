@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -131,6 +132,28 @@ func TestAReplicaLeavesABadDisk(t *testing.T) {
 			f.waitHealed(func(s adminapi.Status) bool { return !slices.Contains(runsOn(s, home), "default-2") })
 			expect(t, client, "ballast", string(ballast))
 			check(t, panel.Set())
+		})
+	}
+}
+
+func TestARouterFindsNewMembersThoughItsMachineGetsNoFile(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"frozen supervisor", "bad disk"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d", "e", "f")
+			if fault == "frozen supervisor" {
+				f.pauseSupervisors("edge")
+			} else {
+				saved := filepath.Join(f.Dir, "edge", "catalog.json")
+				f.waitUntil("a folder to take the place of its copy", func() bool { return os.Remove(saved) == nil && os.Mkdir(saved, 0o700) == nil })
+			}
+			for i, to := range []string{"d", "e", "f"} {
+				f.change("move-replica", fmt.Sprint("default-", i+1), to)
+			}
+			if expectKey(); fault == "bad disk" {
+				f.waitToBeTold("The supervisor of edge says: save the catalog")
+			}
 		})
 	}
 }

@@ -3,14 +3,18 @@ package host
 import (
 	"encoding/json"
 	"os"
-
-	"example.com/keyspace.git/internal/cluster/catalog"
 )
 
 // lineageID returns that of the catalog which the machine follows now, or 0.
 func (d dir) lineageID() uint64 {
-	var saved struct{ Lineage catalog.Lineage }
+	lineage, _ := d.position()
+	return lineage
+}
+
+// position also returns the revision of the machine's file.
+func (d dir) position() (lineage, revision uint64) {
+	var saved site
 	text, _ := os.ReadFile(d.path("host.json")) // the process has started from it
 	_ = json.Unmarshal(text, &saved)
-	return saved.Lineage.ID
+	return saved.Lineage.ID, saved.Revision
 }

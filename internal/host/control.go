@@ -14,6 +14,7 @@ import (
 //
 //	GET  /catalog         the machine's copy, and its view of the leader
 //	GET  /catalog/report  how its processes are, once it runs ?revision=
+//	GET  /catalog/current whether cluster.yaml is that of the copy
 //	GET  /rules           the admission rules in force here
 //	POST /restart?id=     stop one process and start it again
 //	POST /vouch?id=       start a shard's only replica, on an operator's word for its disk
@@ -26,6 +27,7 @@ func (l *Local) serveControl() error {
 	l.clerk.Serve(routes)
 	routes.Handle("GET /catalog", adminserver.Answer(l.showView))
 	routes.Handle("GET /catalog/report", adminserver.Answer(l.showReport))
+	routes.Handle("GET /catalog/current", adminserver.Answer(l.serveCurrent))
 	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.rulesInForce(), nil }))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /vouch", l.control(l.vouchForLoner))

@@ -31,6 +31,7 @@ type follower struct {
 
 	share   atomic.Pointer[replica.Share]
 	callers *tenure.Callers
+	heard   atomic.Uint64 // the revision of any file that it has followed since its machine's; see hearsay.go
 
 	mu       sync.Mutex
 	seen     os.FileInfo // of the file that latest came from
@@ -73,6 +74,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 		return nil, err
 	}
 	f.site.cluster.Follow(latest)
+	f.heard.Store(0)
 	f.takeShare(latest)
 	f.giveWay(latest)
 	f.callers.Follow(latest)

@@ -29,6 +29,9 @@ func writeCatalog(w io.Writer, c *adminapi.CatalogStatus, all bool) {
 	if len(c.Silent) > 0 {
 		say("Supervisors that do not answer: %s", adminapi.Abridge(c.Silent, all))
 	}
+	for _, t := range c.Troubles {
+		say("The supervisor of %s says: %s", t.Machine, t.Says)
+	}
 	for _, note := range c.Healing.Notes {
 		say("Healing: %s", note)
 	}

@@ -76,12 +76,12 @@ func (c *Catalog) Request(ctx context.Context, request catalog.Request) (catalog
 		asking, cancel := context.WithTimeout(ctx, leaderTimeout)
 		err = c.client.Post(asking, leader.Address, "/catalog/request", request, &state)
 		cancel()
-		switch status := statusOf(err); {
+		switch status := StatusOf(err); {
 		case err == nil:
 			return state, nil
 		case status == http.StatusLocked && time.Since(began) < busyTimeout:
 		case status != 0 && status != http.StatusServiceUnavailable:
-			return state, errors.Join(reasonOf(err), doubt)
+			return state, errors.Join(ReasonOf(err), doubt)
 		default:
 			if doubt = errInDoubt; time.Since(began) > 3*leaderTimeout {
 				return state, errors.Join(err, doubt)

@@ -138,16 +138,8 @@ type refusal struct {
 	reason string
 }
 
-// statusOf returns the status of a refusal, or 0.
-func statusOf(err error) int {
-	if refused, ok := errors.AsType[*refusal](err); ok {
-		return refused.status
-	}
-	return 0
-}
-
-// reasonOf returns only the server's words, if err is a refusal.
-func reasonOf(err error) error {
+// ReasonOf returns only the server's words, if err is a refusal.
+func ReasonOf(err error) error {
 	if refused, ok := errors.AsType[*refusal](err); ok {
 		return errors.New(refused.reason)
 	}

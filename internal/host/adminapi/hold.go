@@ -57,7 +57,7 @@ func (h *Hold) keep(attached func()) {
 	lost := time.AfterFunc(holdLost, func() { h.end(errHoldLost) })
 	defer lost.Stop()
 	for again := true; again; again = pause.For(h.ctx, retryEvery) {
-		if statusOf(h.attach(func() { lost.Reset(holdLost); attached() })) == http.StatusConflict {
+		if StatusOf(h.attach(func() { lost.Reset(holdLost); attached() })) == http.StatusConflict {
 			h.end(errHoldLost)
 		}
 	}

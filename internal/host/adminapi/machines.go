@@ -22,6 +22,7 @@ type CatalogStatus struct {
 	Unproven []string `json:"unproven,omitempty"`
 	// Silent are the machines whose supervisors do not answer the leader.
 	Silent    []string         `json:"silent,omitempty"`
+	Troubles  []Trouble        `json:"troubles,omitempty"`
 	Operation *OperationStatus `json:"operation,omitempty"` // the one that runs, or the last if it failed
 	Problem   string           `json:"problem,omitempty"`
 	// Healing is known only while there is a leader.
@@ -52,7 +53,7 @@ func (s survey) describe(own, file *topology.Cluster, stores map[string]Supervis
 	if best.IsNew() || errors.Is(trouble, ErrOldSupervisors) {
 		return nil
 	}
-	status := &CatalogStatus{Voters: slices.Sorted(slices.Values(best.State.Seats())), Revision: best.State.Revision, Generation: file.Generation, Healing: best.Healing}
+	status := &CatalogStatus{Voters: slices.Sorted(slices.Values(best.State.Seats())), Revision: best.State.Revision, Generation: file.Generation, Healing: best.Healing, Troubles: best.Troubles}
 	for _, m := range file.Machines {
 		status.Supervisors = append(status.Supervisors, SupervisorStatus{m.Name, m.AdminAddress})
 	}

@@ -74,7 +74,7 @@ func (c *Client) supervisorAt(ctx context.Context, address string, after uint64)
 		path += fmt.Sprint("?after=", after)
 	}
 	err := c.Get(ctx, address, path, &s.View)
-	if statusOf(err) == http.StatusNotFound {
+	if StatusOf(err) == http.StatusNotFound {
 		s.View, err = c.oldViewAt(ctx, address)
 	}
 	if err == nil && s.State.Cluster != c.Cluster.ID {

@@ -26,6 +26,7 @@ type View struct {
 	Progress catalog.Progress  `json:"progress,omitzero"`
 	Healing  catalog.Diagnosis `json:"healing,omitzero"`
 	Silent   []string          `json:"silent,omitempty"`
+	Troubles []Trouble         `json:"troubles,omitempty"`
 
 	Machine     string     `json:"machine"`
 	Build       build.Info `json:"build"`
@@ -36,4 +37,10 @@ type View struct {
 	// Waits says why it does not run all that its file gives it. Unproven has its lone replicas that wait for `keyspace vouch`.
 	Waits    string   `json:"waits,omitempty"`
 	Unproven []string `json:"unproven,omitempty"`
+}
+
+// A Trouble is why a supervisor that runs counts as silent, such as that it cannot save the catalog.
+type Trouble struct {
+	Machine string `json:"machine"`
+	Says    string `json:"says"`
 }

@@ -61,6 +61,7 @@ type Clerk struct {
 	stirred       chan struct{}     // closed and replaced when it may have become ready to propose
 	ready         bool              // as last seen
 	certificates  map[string]string // by machine, as their replies say
+	refusals      map[string]string // likewise, why the last message was turned down
 	ownVitals     Vitals
 	charts        charts
 	diagnosis     catalog.Diagnosis
@@ -72,7 +73,7 @@ type Clerk struct {
 
 // New returns the clerk of what a store holds.
 func New(store *Store, o Options) (*Clerk, error) {
-	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}, charts: charts{}}
+	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}, refusals: map[string]string{}, charts: charts{}}
 	c.node = catalog.NewNode(store.opened, store.proven, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	c.copy = newCopy(&catalog.State{}, nil)
 	return c, c.refreshLocked()
@@ -226,6 +227,9 @@ func (c *Clerk) View() adminapi.View {
 		for _, m := range c.copy.Cluster.Machines {
 			if contacts[m.Name].Down {
 				v.Silent = append(v.Silent, m.Name)
+			}
+			if why := c.refusals[m.Name]; why != "" {
+				v.Troubles = append(v.Troubles, adminapi.Trouble{Machine: m.Name, Says: why})
 			}
 		}
 	case v.Leader != "":

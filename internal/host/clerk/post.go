@@ -9,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/adminserver"
 )
 
@@ -41,6 +42,9 @@ func (c *Clerk) addressesOf(file *topology.Cluster, name string) (addresses []st
 func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
 	answer, err := c.send(ctx, from, envelope{m, from.State.Cluster, from.Lineage.Epoch, c.Address})
 	c.do(func(now time.Duration) {
+		if delete(c.refusals, m.To); adminapi.StatusOf(err) == http.StatusConflict || err != nil && m.To == m.From {
+			c.refusals[m.To] = adminapi.ReasonOf(err).Error()
+		}
 		if err != nil {
 			c.node.Hear(now, m, nil)
 			return
