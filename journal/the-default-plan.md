@@ -73,6 +73,14 @@ One process on one core played every admin port of the default plan, with TLS an
 A dead process that was asked last added its whole wait, and an old file made the command ask twice. It now asks the catalog first, and begins at once to wait for the machines that the leader finds silent.
 What is left is a second of CPU, of which 45% is TLS handshakes. Supervisors could answer for their processes, but that saves nothing with one process to a machine.
 
-## Left open
+## Growing
 
-Machines that are added later get single replicas, not whole sets, so a cluster that grows drifts towards the old risk.
+`apply` gave added machines single replicas, which mixed the sets. Added machines are now dealt into sets too, and the rest of a stripe follows its first replica there.
+
+| Machines | Pairs of deaths that stop a stripe: single replicas | Whole stripes |
+|---|---|---|
+| 14, and 9 more | 24 | 18 |
+| 29, and 12 more | 60 | 36 |
+| 44, and 39 more | 104 | 78 |
+
+Machines that join one at a time still get single replicas.

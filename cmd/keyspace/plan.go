@@ -69,11 +69,14 @@ func planBudgets(cmd *cobra.Command, c *topology.Cluster, strict bool) error {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\n", shard.Name, humanize.IBytes(uint64(sizes.Budget(c, shard))), from)
 	}
-	if slices.ContainsFunc(c.Machines, func(m *topology.Machine) bool { return m.MemoryBytes == 0 }) {
+	if slices.ContainsFunc(c.Stores(), func(m *topology.Machine) bool { return m.MemoryBytes == 0 }) {
 		fmt.Fprintf(w, "A machine without `memory` is taken to have %s, like this one.\n", humanize.IBytes(uint64(sizes[""].MemoryBytes)))
 	}
 	if err := w.Flush(); err != nil {
 		return err
+	}
+	if pods, need := c.Owner([]byte(c.EtcdPrefix+"pods/")), c.UnpackedPodBytes(); need > sizes.Budget(c, pods) {
+		cmd.PrintErrf("\nWarning: twenty pods of 10 KB on each node take %s if they are encrypted, which is over the budget of %s.\n", humanize.IBytes(uint64(need)), pods.Name)
 	}
 	var guessed error
 	for _, m := range c.Machines {

@@ -14,15 +14,23 @@ const fewestSets = 2
 // setsFor divides the machines that a shard's stripes may use. They stay one set if they are too few, or their zones too uneven.
 func (p *placer) setsFor(g *group) [][]*Machine {
 	pool := slices.DeleteFunc(slices.Clone(g.candidates), func(m *Machine) bool { return p.on[m].kept })
+	if sets := deal(pool, g.candidates, len(g.members)); len(sets) >= fewestSets {
+		return sets
+	}
+	return [][]*Machine{g.candidates}
+}
+
+// deal divides some of a shard's candidates into as many sets as can each spread a stripe over zones as well as all of them can.
+func deal(pool, candidates []*Machine, replicas int) [][]*Machine {
 	inZone := countZones(pool)
-	slices.SortStableFunc(pool, func(x, y *Machine) int {
+	pool = slices.SortedStableFunc(slices.Values(pool), func(x, y *Machine) int {
 		return cmp.Or(cmp.Compare(inZone[y.Zone], inZone[x.Zone]), cmp.Compare(x.Zone, y.Zone))
 	})
-	replicas, perZone := len(g.members), 1
-	for perZone < replicas && room(g.candidates, perZone) < replicas {
+	perZone := 1
+	for perZone < replicas && room(candidates, perZone) < replicas {
 		perZone++
 	}
-	for count := len(pool) / replicas; count >= fewestSets; count-- {
+	for count := len(pool) / replicas; count > 0; count-- {
 		sets := make([][]*Machine, count)
 		for i, m := range pool {
 			sets[i%count] = append(sets[i%count], m)
@@ -31,7 +39,7 @@ func (p *placer) setsFor(g *group) [][]*Machine {
 			return sets
 		}
 	}
-	return [][]*Machine{g.candidates}
+	return nil
 }
 
 func countZones(machines []*Machine) map[string]int {

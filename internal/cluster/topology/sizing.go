@@ -39,6 +39,9 @@ func (d demand) stripes(nodes int, machines []*Machine) int {
 	return divideUp(nodes, int(max(each, 1)))
 }
 
+// UnpackedPodBytes returns what the pods of the file's `nodes` take if they do not pack, or 0.
+func (c *Cluster) UnpackedPodBytes() int64 { return int64(c.file.Nodes) * podDemand.bytesPerNode }
+
 // A census counts a cluster's stores, and the replicas that are not of stripes.
 type census struct{ stores, critical, plain int }
 

@@ -118,3 +118,15 @@ func TestADrainedMachinesStripesGoToOneSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestAddedMachinesGetWholeStripes(t *testing.T) {
+	for _, size := range []struct{ before, added int }{{14, 9}, {29, 12}, {44, 39}} {
+		planned := plannedText(t, "machines:\n"+machineLines(0, size.before, true))
+		grown := strings.Replace(planned, "machines:\n", "machines:\n"+machineLines(size.before, size.before+size.added, true), 1)
+		before := mustParse(t, grown)
+		after := mustParse(t, plannedText(t, grown, before.SpreadStripes()...))
+		if got, want := fatalPairs(after), fatalPairs(before)+size.added; got != want || len(after.Stores()) < len(after.Machines) {
+			t.Errorf("%+v: %d machines are used, and %d pairs of deaths stop a stripe, want %d", size, len(after.Stores()), got, want)
+		}
+	}
+}

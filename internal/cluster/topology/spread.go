@@ -22,8 +22,7 @@ func (c *Cluster) SpreadStripesTo(takes func(*Machine) bool) []Edit {
 	for _, shard := range c.Shards {
 		if len(shard.Stripes) > 0 {
 			added := slices.DeleteFunc(slices.Clone(shard.candidates), func(m *Machine) bool { return busy[m] || !takes(m) })
-			for s := newSpread(shard, moves); s.moveOneTo(added); {
-			}
+			newSpread(shard, moves).fill(added, deal(added, shard.candidates, len(shard.Wanted)))
 		}
 	}
 	if len(moves) == 0 {
@@ -68,13 +67,22 @@ func newSpread(shard *Shard, moves map[*Replica]*Machine) *stripeSpread {
 	return s
 }
 
-// moveOneTo makes the best move to one of some machines, and reports whether there was any.
-func (s *stripeSpread) moveOneTo(added []*Machine) bool {
-	var best *Replica
+// fill makes every move to some machines that is worth it. The rest of a stripe follows a replica into its set.
+func (s *stripeSpread) fill(added []*Machine, sets [][]*Machine) {
+	for r := s.moveOne(s.stripes, added); r != nil; r = s.moveOne(s.stripes, added) {
+		for _, set := range sets {
+			for slices.Contains(set, s.moves[r]) && s.moveOne([]*Shard{r.Shard}, set) != nil {
+			}
+		}
+	}
+}
+
+// moveOne makes the best move from some stripes to some machines, and returns the replica, or nil.
+func (s *stripeSpread) moveOne(stripes []*Shard, added []*Machine) (best *Replica) {
 	var to *Machine
 	var bestGain [3]int
 	for _, m := range added {
-		for _, stripe := range s.stripes {
+		for _, stripe := range stripes {
 			for _, r := range stripe.Replicas {
 				if gain, ok := s.gain(r, m); ok && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) && s.mayMove(r, m) {
 					best, to, bestGain = r, m, gain
@@ -83,7 +91,7 @@ func (s *stripeSpread) moveOneTo(added []*Machine) bool {
 		}
 	}
 	if best == nil {
-		return false
+		return nil
 	}
 	s.moves[best] = to
 	s.replicas[best.Machine]--
@@ -92,19 +100,19 @@ func (s *stripeSpread) moveOneTo(added []*Machine) bool {
 		s.firsts[best.Machine]--
 		s.firsts[to]++
 	}
-	return true
+	return best
 }
 
-// gain ranks a move, if it is worth making. Leaders are evened out first, and then the rest, by followers where possible.
+// gain ranks a move, if it is worth making. Leaders are evened out first, and then the rest. Of equal moves a leader's is best, since followers can always follow it.
 func (s *stripeSpread) gain(r *Replica, to *Machine) (gain [3]int, ok bool) {
 	replicas, firsts := s.replicas[r.Machine]-s.replicas[to], s.firsts[r.Machine]-s.firsts[to]
 	switch {
 	case r != r.Shard.Replicas[0]:
-		return [3]int{0, replicas, 1}, replicas > 1
+		return [3]int{0, replicas, 0}, replicas > 1
 	case firsts > 1:
 		return [3]int{firsts, replicas, 0}, true
 	}
-	return [3]int{0, replicas, 0}, replicas > 1 && firsts == 1
+	return [3]int{0, replicas, 1}, replicas > 1 && firsts == 1
 }
 
 // mayMove keeps a stripe's replicas on different machines, and in no fewer zones.
