@@ -38,6 +38,11 @@ What is left is inherent: a machine that is cut off from all others serves its o
   A leader that stops now ends such a Hold first, and a command waits out an election to end its own. Both showed only with eight tests at a time on three cores.
 - That a machine which says that it leads has a quorum. It says so for 2.5 s more, and `recover --catalog` found nothing to recover. It now asks again after that time.
 
+## Commands beside dead machines
+
+With two of twelve machines frozen, a backup of 30 KiB took 27 s. Every search for a leader waited for all replicas, in two copies of that search.
+There is now one, which stops when most replicas are in the leader's term: 15 s, in one run. A backup also tries last the replicas whose machines the catalog finds silent, each of which had cost 3 s. That leaves 6.4 s, but the catalog needs about 5 s to notice.
+
 ## Tests that changed
 
 All are in `conformance/operate` unless they name a package. Those of restores, new disks and new addresses are listed with the catalog's own design.

@@ -113,7 +113,15 @@ func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 		return Shard{}, err
 	}
 	mark.Revision = revision
-	sources := append(slices.DeleteFunc(slices.Clone(shard.Replicas), func(r *topology.Replica) bool { return r == leader }), leader)
+	var sources, silent []*topology.Replica
+	for _, r := range shard.Replicas {
+		if r != leader && client.IsSilent(r.Machine) {
+			silent = append(silent, r)
+		} else if r != leader {
+			sources = append(sources, r)
+		}
+	}
+	sources = append(append(sources, leader), silent...)
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
 	for _, source := range sources {

@@ -4,6 +4,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -48,21 +49,11 @@ func leadsWell(s *replica.Status) bool { return s.Role == replica.RoleLeader && 
 
 // awaitNewest returns the replica with the highest term, of those that seem to lead.
 func awaitNewest(ctx context.Context, client *adminapi.Client, shard *topology.Shard, leads func(*replica.Status) bool) (*topology.Replica, *replica.Status, error) {
-	for deadline := time.Now().Add(leaderWithin); time.Now().Before(deadline); time.Sleep(pollEvery) {
-		statuses, leader := survey(ctx, client, shard), -1
-		for i, s := range statuses {
-			if s != nil && leads(s) && (leader < 0 || s.Term > statuses[leader].Term) {
-				leader = i
-			}
-		}
-		if leader >= 0 {
-			return shard.Replicas[leader], statuses[leader], nil
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, nil, err
-		}
+	leader, status, err := client.AwaitLeader(ctx, shard, leads)
+	if errors.As(err, &adminapi.NoLeaderError{}) {
+		err = fmt.Errorf("the shard %s has no healthy leader: `keyspace status` says why", shard.Name)
 	}
-	return nil, nil, fmt.Errorf("the shard %s has no healthy leader: `keyspace status` says why", shard.Name)
+	return leader, status, err
 }
 
 // AcknowledgedIndex returns a shard's leader, and a place in its log that covers every write acknowledged so far.

@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	reportTimeout = 3 * time.Second
+	reportTimeout  = 3 * time.Second
+	patientTimeout = 2 * time.Second
 	// A call with no deadline asks this often whether its server still answers, and waits twice as long for that.
 	probeEvery = 5 * time.Second
 )
@@ -92,7 +93,7 @@ func NewClient(cluster *topology.Cluster, store *trust.Store, local Local) *Clie
 // describing it as down, for callers that act on the answer.
 func (c *Client) Patient() *Client {
 	patient := *c
-	patient.downAfter = 2 * time.Second
+	patient.downAfter = patientTimeout
 	return &patient
 }
 

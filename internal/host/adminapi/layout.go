@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -77,24 +76,4 @@ func (c *Client) IsLoading(ctx context.Context, shard *topology.Shard) (bool, er
 		}
 	}
 	return false, nil
-}
-
-// A NoLeaderError says that a shard has stayed without a leader.
-type NoLeaderError struct{ Shard string }
-
-func (e NoLeaderError) Error() string { return e.Shard + " has no leader: see `keyspace status`" }
-
-// leadersAccess waits for a shard to have a leader.
-func (c *Client) leadersAccess(ctx context.Context, shard *topology.Shard) (replica.Access, error) {
-	for began := time.Now(); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-		for _, r := range c.Patient().DescribeShard(ctx, shard).Replicas {
-			if r.Role == replica.RoleLeader {
-				return r.access, nil
-			}
-		}
-		if time.Since(began) > leaderTimeout {
-			return replica.Access{}, NoLeaderError{shard.Name}
-		}
-	}
-	return replica.Access{}, context.Cause(ctx)
 }

@@ -163,9 +163,7 @@ func (c *Client) informedBy(s survey) *Client {
 	if err != nil || c.local != nil && file.Generation == c.Cluster.Generation { // a directory is only a moment behind
 		file = c.Cluster
 	}
-	informed := c.by(file)
-	informed.silent = s.best().Silent
-	return informed
+	return c.by(file, s)
 }
 
 func (c *Client) describeProcesses(ctx context.Context) (Status, map[string]Supervisor) {
@@ -302,7 +300,7 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 
 // ask gets a path from a process. The status has a Problem if that fails.
 func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply any) ProcessStatus {
-	if !slices.Contains(c.silent, m.Machine.Name) { // or it costs no handshake, and its wait must not come last
+	if !c.IsSilent(m.Machine) { // or it costs no handshake, and its wait must not come last
 		c.asking <- struct{}{}
 		defer func() { <-c.asking }()
 	}

@@ -120,12 +120,16 @@ func (s survey) file(own *topology.Cluster) (*topology.Cluster, error) {
 
 // Current returns a client that goes by the catalog, or by its latest copy, whatever the age of c's file.
 func (c *Client) Current(ctx context.Context) (*Client, error) {
-	file, err := c.Patient().survey(ctx).file(c.Cluster)
+	s := c.Patient().survey(ctx)
+	file, err := s.file(c.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	return c.by(file), nil
+	return c.by(file, s), nil
 }
+
+// IsSilent reports whether a machine did not answer the catalog's leader, when the client was made Current.
+func (c *Client) IsSilent(m *topology.Machine) bool { return slices.Contains(c.silent, m.Name) }
 
 // AsRunning is Current, or c if that fails.
 func (c *Client) AsRunning(ctx context.Context) *Client {
@@ -145,9 +149,9 @@ func sameProcesses(a, b *topology.Cluster) bool {
 	return slices.EqualFunc(a.Processes(), b.Processes(), func(p, q topology.Process) bool { return p.ID == q.ID && p.AdminAddress == q.AdminAddress })
 }
 
-// by returns a client that goes by another file.
-func (c *Client) by(file *topology.Cluster) *Client {
+// by returns a client that goes by another file, and knows which machines a survey found silent.
+func (c *Client) by(file *topology.Cluster, s survey) *Client {
 	other := *c
-	other.Cluster = file
+	other.Cluster, other.silent = file, s.best().Silent
 	return &other
 }
