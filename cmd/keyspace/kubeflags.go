@@ -21,8 +21,8 @@ func kubeFlagsCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
-	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine")
-	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
+	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine; by itself, print only those")
+	onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
 			return fmt.Errorf("the cluster has no machine named %q", machine)
 		}
@@ -39,4 +39,13 @@ func kubeFlagsCommand() *cobra.Command {
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(flags, "\n"))
 		return err
 	})
+	withCluster := cmd.RunE
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if gatewayCA == "" || cmd.Flags().NFlag() > 1 {
+			return withCluster(cmd, args)
+		}
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), strings.Join(gatewaycerts.APIServerFlags(gatewayCA), "\n")) // the store may be etcd
+		return err
+	}
+	return cmd
 }

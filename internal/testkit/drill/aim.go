@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"errors"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -24,6 +25,9 @@ func aimAtDir(p *plan.Plan, dir string) error {
 		return err
 	}
 	defer client.Close()
+	if client.Trust != nil && p.TLS.Cert == "" {
+		return errors.New("the cluster uses TLS: give --cacert, and a client's --cert and --key")
+	}
 	aim(p, client.Cluster)
 	return nil
 }
