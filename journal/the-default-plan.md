@@ -59,6 +59,7 @@ The flood is limited by the machine that has the largest part of it:
 - That a set of four machines can take a third more stripes. In three zones, two of them are alone in their zone and get every one: 14 replicas where 12 was even. A set is now chosen by trying the stripe in it.
 - That a stripe for each machine is even. Seven stripes on two sets gave a machine 57% of the flood. The count is now a multiple of the sets.
 - That routers can be as many as the load asks for. Fifteen on 15 stores put the flood on the lease machines.
+- That striped pods had the pods' weight. A stripe lacked the prefix by which pods are known, and weighed 9 in place of 41. The new warning that pods may not fit showed it.
 
 ## Status on 1,000 machines
 

@@ -40,7 +40,7 @@ func (b *builder) addStripes(at path, whole *Shard, stripes int, machines []*Mac
 	for i := 0; stripes > 1 && i < stripes; i++ {
 		stripe := &Shard{
 			Name: stripeName(whole, i), Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
-			BudgetBytes: (whole.BudgetBytes + int64(stripes) - 1) / int64(stripes), Whole: whole, Stripe: i,
+			BudgetBytes: (whole.BudgetBytes + int64(stripes) - 1) / int64(stripes), Whole: whole, Stripe: i, etcdPrefix: whole.etcdPrefix,
 		}
 		if b.cluster.shards[stripe.Name] != nil {
 			return b.errorf(at.to("name"), "a shard has the name of the stripe %s", stripe.Name)
