@@ -21,8 +21,8 @@ func TestHoldersThatKeepStallingCostFewerAndFewerFloors(t *testing.T) {
 		}
 		return now - began
 	}
-	for _, ms := range []time.Duration{100, 200, 400, 800, 1600, 1600} {
-		if took := floorAfter(); took != ms*time.Millisecond {
+	for _, ms := range []int64{100, 200, 400, 800, 1600, 1600} {
+		if took := floorAfter(); took.Milliseconds() != ms {
 			t.Errorf("a floor came after %v, want %d ms", took, ms)
 		}
 	}

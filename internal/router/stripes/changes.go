@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -54,7 +55,7 @@ func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi
 	return f, reply
 }
 
-// readChanges returns a single reply as soon as it has events, even if the request has Follow set.
+// readChanges returns as soon as it has events, unless the request follows and the read takes partial replies.
 func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
 	if err != nil {
@@ -72,7 +73,7 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 	if t == nil {
 		t = c.newTail(request, q)
 	}
-	reply := t.await(ctx, request, q.MinRevision)
+	reply := t.follow(ctx, request, q)
 	over := q.Bulk && t.request.From > q.MinRevision
 	if reply.Code == shardapi.OK && !over || reply.Code == shardapi.NoLeader || reply.Code == shardapi.ResponseTooLarge {
 		c.resting.put(t) // after a failure the same request comes again, and must not start from nothing
@@ -82,9 +83,27 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 	return reply
 }
 
+// follow is await, but passes on pages of events as partial replies for as long as the request waits.
+func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) shardapi.Reply {
+	for deadline := time.Now().Add(request.Wait); ; {
+		page := t.await(ctx, request, q.MinRevision)
+		if request.Wait = time.Until(deadline); !page.hasEvents || !request.Follow || q.Partial == nil || request.Wait <= 0 || ctx.Err() != nil {
+			return page.Reply
+		}
+		q.Partial(page.Reply, page.buffer.Recycle)
+	}
+}
+
+// A mergedPage is a tail's reply, and the buffer that its body is in.
+type mergedPage struct {
+	shardapi.Reply
+	buffer    *link.Buffer
+	hasEvents bool
+}
+
 // await answers once there are events, or when the request's wait is over. A request without Follow is also
 // answered when revisions pass with no event. A request with no wait is answered on reaching minRevision.
-func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) shardapi.Reply {
+func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) mergedPage {
 	wait := request.Wait
 	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
 	defer timeout.Stop()
@@ -99,23 +118,23 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
 		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
-			body, through, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			body, buffer, through, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
 			if !fits && through < t.request.From {
-				return shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}
+				return mergedPage{Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}}
 			}
 			t.handOut(through)
-			return shardapi.Reply{Revision: f.Revision, Body: body}
+			return mergedPage{shardapi.Reply{Revision: f.Revision, Body: body}, buffer, size > 0}
 		case failure.Code != shardapi.OK:
-			return failure
+			return mergedPage{Reply: failure}
 		case late && !reading:
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
 		}
 		select {
 		case <-t.news:
 		case <-timeout.C:
 			late = true
 		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
 		}
 	}
 }
@@ -138,12 +157,7 @@ func (t *tail) handOut(through int64) {
 	defer t.mu.Unlock()
 	t.request.From = max(t.request.From, through+1)
 	for _, l := range t.sources {
-		if taken := upTo(l.events, through); len(taken) > 0 {
-			if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
-				l.events = nil
-			}
-			l.work.send()
-		}
+		l.dropThrough(through)
 	}
 }
 

@@ -4,8 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -36,6 +39,37 @@ func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply 
 		}
 	}
 	return shardapi.Reply{Body: changes.Append(nil)}
+}
+
+func (g busyGroup) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	reply := g.Read(ctx, q)
+	room, buffer := link.Room(len(reply.Body))
+	reply.Body = append(room, reply.Body...) //nolint:gocritic // it moves there
+	return reply, buffer
+}
+
+func TestAFeedGetsEachChangeOnceInPagesThatItRecycles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sent atomic.Int64
+		c := New(busyGroup{}, []Shard{busyGroup{parity: 0, sent: &sent}, busyGroup{parity: 1, sent: &sent}}, noGap)
+		defer c.Close()
+		next := int64(1)
+		request := shardapi.ChangesRequest{From: next, Ranges: []shardapi.KeyRange{{}}, MaxBytes: 3 << 10, Wait: time.Second, Follow: true}
+		last := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Partial: func(page shardapi.Reply, recycle func()) {
+			defer recycle()
+			_, events, _ := parseChanges(page.Body)
+			for _, e := range events {
+				if e.revision != next {
+					t.Fatalf("got revision %d, want %d", e.revision, next)
+				}
+				next++
+			}
+			synctest.Wait() // so that the sources use their buffers again
+		}})
+		if changes, events, err := parseChanges(last.Body); err != nil || len(events) > 0 || changes.Through != historyEnds || next <= historyEnds {
+			t.Errorf("the pages ended before %d, and the last reply has %d events through %d: %v", next, len(events), changes.Through, err)
+		}
+	})
 }
 
 func TestACatchUpReadsEachChangeOnce(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -56,9 +57,10 @@ func bytesAt(events []event, revision int64) int {
 
 // encodeChanges merges the events, and ends early with the revision that reaches maxBytes, or
 // before one that does not fit in a reply. It returns the last revision that it has covered.
-func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, through int64, fits bool) {
+func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, buffer *link.Buffer, through int64, fits bool) {
 	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
-	body = make([]byte, headBytes, headBytes+maxBytes+min(maxBytes, slack))
+	body, buffer = link.Room(headBytes + maxBytes + min(maxBytes, slack))
+	body = body[:headBytes]
 	last, lastBegan, fits := int64(0), headBytes, true
 	for e := range merged(slices.Clone(lists), compareEvents) {
 		if e.revision > last {
@@ -83,5 +85,5 @@ func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (bod
 	head := changes.Append(nil)
 	body = body[headBytes-len(head):]
 	copy(body, head)
-	return body, changes.Through, fits
+	return body, buffer, changes.Through, fits
 }

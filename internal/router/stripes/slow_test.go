@@ -9,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -17,11 +18,11 @@ import (
 // A slowGroup is a busyGroup whose changes take a minute to fetch.
 type slowGroup struct{ busyGroup }
 
-func (g slowGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+func (g slowGroup) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if q.Op == shardapi.OpChanges && !pause.For(ctx, time.Minute) {
-		return shardapi.Reply{Code: shardapi.Unknown}
+		return shardapi.Reply{Code: shardapi.Unknown}, nil
 	}
-	return g.busyGroup.Read(ctx, q)
+	return g.busyGroup.Borrow(ctx, q)
 }
 
 func TestChangesThatAreSlowToFetchArrive(t *testing.T) {

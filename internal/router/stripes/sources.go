@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -32,10 +33,17 @@ type source struct {
 	through int64 // events is complete from the tail's From through this revision
 	events  []event
 	bytes   int
+	loans   []loan         // in which events are, oldest first
 	dues    []due          // ascending, and each beyond through
 	failure shardapi.Reply // unless OK, why the stripe cannot go past through
 	silent  bool           // the stripe did not answer its last read
 	work    signal
+}
+
+// A loan is a buffer with events through a revision.
+type loan struct {
+	buffer  *link.Buffer
+	through int64
 }
 
 // A due comes from the frontier: as of revision, a stripe's latest change was at last. Once a source
@@ -113,6 +121,19 @@ func (l *source) reach(through int64) {
 	}
 }
 
+// dropThrough lets go of the events that have been handed out.
+func (l *source) dropThrough(revision int64) {
+	if taken := upTo(l.events, revision); len(taken) > 0 {
+		if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
+			l.events = nil
+		}
+		l.work.send()
+	}
+	for ; len(l.loans) > 0 && l.loans[0].through <= revision; l.loans = slices.Delete(l.loans, 0, 1) {
+		l.loans[0].buffer.Recycle()
+	}
+}
+
 // fill reads a stripe whenever it is known to have changed, and its source has room.
 func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest) {
 	for ctx.Err() == nil {
@@ -130,12 +151,12 @@ func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequ
 			}
 			continue
 		}
-		reply := t.client.stripes[l.number].Read(ctx, q)
+		reply, buffer := t.client.stripes[l.number].Borrow(ctx, q)
 		if reply.Code == shardapi.ResponseTooLarge && len(t.sources) > 1 {
 			if !t.fillLarge(ctx, l, q, request) {
 				return
 			}
-		} else if !t.take(ctx, l, reply) {
+		} else if !t.take(ctx, l, reply, buffer) {
 			return
 		}
 	}
@@ -153,11 +174,11 @@ func (t *tail) fillLarge(ctx context.Context, l *source, q shardclient.Read, req
 	t.mu.Unlock()
 	request.MaxBytes, request.RevisionBytes = 1, max(room, 1)
 	q.Body = request.Append(nil)
-	return t.take(ctx, l, t.client.stripes[l.number].Read(ctx, q))
+	return t.take(ctx, l, t.client.stripes[l.number].Read(ctx, q), nil)
 }
 
 // take adds a stripe's reply to its source. It reports false if the reply was a failure that will last.
-func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply) bool {
+func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply, buffer *link.Buffer) bool {
 	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
 	if ctx.Err() == nil {
 		t.client.silent[l.number].Store(silent)
@@ -183,6 +204,9 @@ func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply) bool {
 		return false
 	}
 	l.events, l.bytes = append(l.events, events...), l.bytes+len(changes.Events)
+	if len(events) > 0 {
+		l.loans = append(l.loans, loan{buffer, events[len(events)-1].revision})
+	}
 	l.reach(changes.Through)
 	return true
 }
