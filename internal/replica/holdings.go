@@ -24,7 +24,7 @@ func (c *core) serveHoldings(w http.ResponseWriter, _ *http.Request) error {
 	const mostHolders = 32
 	store := c.store.Load()
 	stats := store.Stats()
-	h := Holdings{Revision: stats.Revision, BudgetBytes: c.Share().BudgetBytes, UsedBytes: stats.Used(), EmptyLeaseBytes: state.LeaseBytes * stats.EmptyLeases}
+	h := Holdings{Revision: stats.Revision, BudgetBytes: c.Share().BudgetBytes, UsedBytes: stats.Used(), EmptyLeaseBytes: stats.LeaseBytes * stats.EmptyLeases}
 	h.Largest, h.Tenants = store.Holders(mostHolders)
 	w.Header().Set("Content-Type", "application/json")
 	return json.NewEncoder(w).Encode(h)

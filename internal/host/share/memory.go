@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 const (
@@ -81,7 +82,7 @@ func Of(c *topology.Cluster, shard *topology.Shard, here Size) replica.Share {
 	if len(shard.Stripes) > 0 {
 		leases := int64(orderBudget * quota.LeaseParts)
 		for _, stripe := range shard.Stripes {
-			leases = min(leases, Of(c, stripe, here).BudgetBytes)
+			leases = min(leases, Of(c, stripe, here).BudgetBytes*state.LeaseBytes/state.StripeLeaseBytes)
 		}
 		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory, LeaseBudgetBytes: leases}
 	}

@@ -146,7 +146,7 @@ func (x *execution) eachLease(from int64, yield func(lease) bool) {
 	for more := true; more && !x.store.closed && x.gaveUp == shardapi.OK; x.pause() {
 		seen := 0
 		more = false
-		x.store.leases.byID.Ascend(lease{id: from}, func(l lease) bool {
+		x.store.leases.byID.Ascend(from, func(l lease) bool {
 			if seen++; seen > stepLeases {
 				from, more = l.id, true
 				return false

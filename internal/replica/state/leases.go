@@ -38,14 +38,14 @@ type leases struct {
 	ordering *ordering
 
 	leaseTables
-	byDeadline *btree.BTreeG[expiry] // without the untimed parts
-	partCount  int
-	began      func(lease) // unless nil, is told of each ID that opens
+	byDeadline              *btree.BTreeG[expiry] // without the untimed parts, and a stripe's leases
+	partCount, untimedCount int
+	began                   func(lease) // unless nil, is told of each ID that opens
 }
 
 // leaseTables are what a snapshot holds of leases. It can copy the trees at no cost.
 type leaseTables struct {
-	byID       *btree.BTreeG[lease]
+	byID       leaseIndex
 	parts      *btree.BTreeG[shardapi.LeasePart] // that other shards hold, by ID and shard
 	numbered   []numberSpan                      // of the parts that this shard has made
 	expired    expiredParts
@@ -60,7 +60,7 @@ func newTree[T any](compare func(a, b T) int) *btree.BTreeG[T] {
 
 func newLeases(k *keys, g *guard, o *ordering) leases {
 	ls := leases{keys: k, guard: g, ordering: o}
-	ls.byID = newTree(func(a, b lease) int { return cmp.Compare(a.id, b.id) })
+	ls.byID = newLeaseIndex()
 	ls.byDeadline = newTree(func(a, b expiry) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id)) })
 	ls.parts = newTree(func(a, b shardapi.LeasePart) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Shard, b.Shard))
@@ -75,7 +75,7 @@ type expiry struct {
 }
 
 // find returns a lease, open or closed.
-func (ls *leases) find(id int64) (lease, bool) { return ls.byID.Get(lease{id: id}) }
+func (ls *leases) find(id int64) (lease, bool) { return ls.byID.Get(id) }
 
 // get returns a lease that keys may have.
 func (ls *leases) get(id int64) (lease, bool) {
@@ -91,7 +91,7 @@ func (ls *leases) own(id int64) (lease, bool) {
 	return l, ok && !l.isPart()
 }
 
-func (ls *leases) hasUntimed() bool { return ls.byID.Len() > ls.byDeadline.Len() }
+func (ls *leases) hasUntimed() bool { return ls.untimedCount > 0 }
 
 func (ls *leases) set(l lease) {
 	old, existed := ls.byID.Set(l)
@@ -101,7 +101,9 @@ func (ls *leases) set(l lease) {
 	if l.isPart() {
 		ls.partCount++
 	}
-	if !l.untimed() {
+	if l.untimed() {
+		ls.untimedCount++
+	} else if !l.isTold() {
 		ls.byDeadline.Set(expiry{l.deadline, l.id})
 	}
 	if (!existed || old.closed) && !l.closed && ls.began != nil {
@@ -113,11 +115,14 @@ func (ls *leases) unindex(l lease) {
 	if ls.byDeadline.Delete(expiry{l.deadline, l.id}); l.isPart() {
 		ls.partCount--
 	}
+	if l.untimed() {
+		ls.untimedCount--
+	}
 }
 
 // remove forgets a lease, and leaves its keys to the caller.
 func (ls *leases) remove(id int64) {
-	if l, ok := ls.byID.Delete(lease{id: id}); ok {
+	if l, ok := ls.byID.Delete(id); ok {
 		ls.unindex(l)
 	}
 	delete(ls.seals, id)

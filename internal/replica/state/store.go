@@ -41,6 +41,7 @@ type Stats struct {
 	HistoryAge      time.Duration // since the compaction revision was written
 	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
 	Leases          int64
+	LeaseBytes      int64 // what each counts against a budget
 	EmptyLeases     int64 // those with no key here
 	UntimedParts    bool  // of leases: see shardapi.UntimedPart
 	Sealed          bool  // it needs an OpLiftSeals
@@ -128,10 +129,14 @@ func (s *Store) Behind() bool {
 }
 
 func (s *Store) statsLocked() *Stats {
+	leaseBytes := int64(LeaseBytes)
+	if s.stripe != nil {
+		leaseBytes = StripeLeaseBytes
+	}
 	return &Stats{
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
-		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
+		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),
 		SweptAt: s.dictionaries.sweptAt, Sweepable: s.dictionaries.discarded || len(s.Dictionaries()) > 0,

@@ -18,10 +18,11 @@ import (
 const (
 	KeyOverheadBytes = 100
 	LeaseBytes       = 100
+	StripeLeaseBytes = 50
 )
 
 // Used returns the bytes that count against the shard's budget.
-func (s Stats) Used() int64 { return s.LiveBytes + KeyOverheadBytes*s.Keys + LeaseBytes*s.Leases }
+func (s Stats) Used() int64 { return s.LiveBytes + KeyOverheadBytes*s.Keys + s.LeaseBytes*s.Leases }
 
 // Unpacked is what Used would be if no value were packed.
 func (s Stats) Unpacked() int64 { return s.Used() + s.PackedAway }
