@@ -19,12 +19,20 @@ func (s *Store) SetTerm(term uint64) { s.ordering.term = term }
 
 // announceTerm comes before all else that an ordering group does in a term. An orphan's era begins when it rejoins.
 func (o *ordering) announceTerm() {
+	if o.announced != nil && o.announced.Epoch == o.epoch && o.announced.Term == o.term {
+		return
+	}
+	o.announced = &shardapi.Era{Epoch: o.epoch, Term: o.term}
 	for i := range o.ledgers {
-		l := &o.ledgers[i]
-		if g := lastEra(l.eras); l.dated && !l.orphaned && l.ordered.Index > 0 && (g.Epoch != o.epoch || g.Term != o.term) {
+		if l := &o.ledgers[i]; o.lacksEra(l) {
 			o.beginEra(l)
 		}
 	}
+}
+
+func (o *ordering) lacksEra(l *ledger) bool {
+	g := lastEra(l.eras)
+	return l.dated && !l.orphaned && l.ordered.Index > 0 && (g.Epoch != o.epoch || g.Term != o.term)
 }
 
 func (o *ordering) beginEra(l *ledger) {

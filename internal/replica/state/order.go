@@ -28,6 +28,8 @@ type ordering struct {
 	ledgers []ledger // by stripe
 	floors  floors
 	term    uint64 // of the entry that is being applied
+	// announced, unless nil, has an epoch and term in which no ledger lacks its era. It only saves looking at them all.
+	announced *shardapi.Era
 }
 
 // A ledger is what the ordering group knows of one stripe.
@@ -158,12 +160,18 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 	case l == nil:
 		return shardapi.Malformed
 	case r.Epoch > l.epoch:
+		o.announced = nil
 		if code := o.takeClaim(l, r); code != shardapi.OK {
 			return code
 		}
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
+	defer func() {
+		if o.lacksEra(l) {
+			o.announced = nil
+		}
+	}()
 	l.heardAt, l.keepsPast, l.dated = o.clock, !r.Unclaimed, !r.Undated
 	l.forget(r.Everywhere)
 	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
