@@ -29,6 +29,15 @@ In both, the machines of the clients and routers were the limit, at over 8 of 9 
 - A write that is given up holds the gets of all stripes until it has an outcome. Skipping it at once would let one impatient client starve a slow stripe, since a floor also rules out others' writes of that age.
 - A floor must outlive a recovery of the ordering group. So every stripe logs it, and answers no linearizable read until it has.
 
+## Floors that fed themselves
+
+As first built, a router that was silent for 100 ms cost a floor. On starved cores that was a livelock, which the simulation did not show.
+With 24 stripes on three cores the ordering leader raised 15 floors in 9 s, mostly for both routers at one instant: the silence was its own.
+Writes took longer than the time between floors, so nearly all were skipped and sent again until they timed out. A separate test with three stripes and eight spinning processes stored nothing for 5 to 12 s at a stretch.
+
+Now each such floor doubles the wait for the next, up to 1.6 s, and each 5 s without one halves it. That alone took the 24 stripes from 2,800 events/s to 8,200 and 8,600.
+In two runs of the other test, on four cores where it had had three, no write timed out. A critical shard keeps its 100 ms, since its reads matter more.
+
 ## How it was checked
 
 The simulation cancels writes and reads other stripes, freezes routers, replaces the ordering leader, and ends some runs by recovering every group from one disk.

@@ -44,7 +44,7 @@ func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply 
 func (g busyGroup) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	reply := g.Read(ctx, q)
 	room, buffer := link.Room(len(reply.Body))
-	reply.Body = append(room, reply.Body...) //nolint:gocritic // it moves there
+	reply.Body = append(room, reply.Body...)
 	return reply, buffer
 }
 
