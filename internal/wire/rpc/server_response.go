@@ -59,8 +59,7 @@ func (c *serverConn) trailersLocked(id uint32, responding bool, st *status.Statu
 	c.statusFieldsLocked(st)
 	if retryAfter > 0 {
 		ms := (retryAfter + time.Millisecond - 1).Milliseconds()
-		// Sensitive keeps a value that never repeats from evicting those that do.
-		c.t.fieldLocked(hpack.HeaderField{Name: "retry-after-ms", Value: strconv.FormatInt(ms, 10), Sensitive: true})
+		c.t.numberFieldLocked("retry-after-ms", ms)
 	}
 	c.endResponseLocked(id, start, peerEnded)
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"encoding/binary"
+	"strconv"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -28,6 +29,15 @@ func (t *transport) fieldLocked(field hpack.HeaderField) {
 	if field.Value != "" {
 		_ = t.encoder.WriteField(field) // headerWriter never fails
 	}
+}
+
+// numberFieldLocked adds a field with a short name as a plain literal, which keeps a value that never
+// repeats out of the table. The encoder would search that first, and a flood's every refusal has such a field.
+func (t *transport) numberFieldLocked(name string, n int64) {
+	const literalNotIndexed = 0
+	digits := strconv.AppendInt(make([]byte, 0, 20), n, 10)
+	b := append(append(t.out.b, literalNotIndexed, byte(len(name))), name...)
+	t.out.b = append(append(b, byte(len(digits))), digits...)
 }
 
 // usualFieldsLocked adds names and values, which must be those that memo was last used with.
