@@ -56,6 +56,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [credit](credit.md): A leader gives routers credit for what it delivers.
 - [refusing-without-the-lock](refusing-without-the-lock.md): A refusal does not take the queue's lock.
 - [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
+- [refusing-a-flood-of-updates](refusing-a-flood-of-updates.md): A flood is refused at its gets, and thinned while a router reads it late.
 - [regular-keys](regular-keys.md): Nodes' renewals are told from a flood that looks like them.
 - [renewals-of-256000-nodes](renewals-of-256000-nodes.md): Regular keys get more than an equal share, and their credit grows to suit a slow disk.
 - [one-account](one-account.md): One account has all that a request costs.
@@ -102,6 +103,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [when-values-stop-packing](when-values-stop-packing.md): Encrypting a shard's values may take it past its budget, within a bound.
 - [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
 - [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.
+- [cheap-gets](cheap-gets.md): Gets go in batches, and their rounds ride commits.
+- [what-a-get-settles](what-a-get-settles.md): A narrower promise made gets no quicker, so any read still settles every write.
 - [lean-snapshots](lean-snapshots.md): Snapshots leave history out.
 - [taking-work-off-the-apply-loop](taking-work-off-the-apply-loop.md): The apply loop does only what must be serial.
 - [waiting-less-for-memory](waiting-less-for-memory.md): Apply waits less for memory.
