@@ -103,6 +103,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [when-values-stop-packing](when-values-stop-packing.md): Encrypting a shard's values may take it past its budget, within a bound.
 - [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
 - [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.
+- [threads-that-follow-the-load](threads-that-follow-the-load.md): A process runs on as few threads as its load needs.
+- [what-a-renewal-costs](what-a-renewal-costs.md): Renewals gather for 2 ms. `io_uring` and a late third replica each saved a ninth, and were not kept.
 - [cheap-gets](cheap-gets.md): Gets go in batches, and their rounds ride commits.
 - [what-a-get-settles](what-a-get-settles.md): A narrower promise made gets no quicker, so any read still settles every write.
 - [lean-snapshots](lean-snapshots.md): Snapshots leave history out.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"os"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,10 +14,10 @@ import (
 // A relayer is a replica's part in what package relay describes, as a leader and as a follower. All but its loop needs the core's lock.
 type relayer struct {
 	*opening
-	peers            map[uint64]*peer // the core's
-	planner          relay.Planner
-	jobs             *mailbox[relayJob]
-	flushedAt, until time.Duration // until when beacons say that this follower relays
+	peers   map[uint64]*peer // the core's
+	planner relay.Planner
+	jobs    *mailbox[relayJob]
+	until   time.Duration // until when beacons say that this follower relays
 }
 
 func newRelayer(o *opening, peers map[uint64]*peer) *relayer {
@@ -32,13 +31,6 @@ func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 		via = r.planner.Route(m.Raft, r.now(), func(id uint64) bool { return r.peers[id] != nil && r.peers[id].conn != nil })
 	}
 	if via == 0 {
-		if lazy && m.Raft.GetType() == raftpb.MsgApp && r.self.Shard.Class.Policy().Protected && to.RaftID == r.self.RaftID%3+1 && r.now()-r.flushedAt < 20*time.Millisecond && m.Raft.GetCommit() >= m.Raft.GetIndex() {
-			to.conn.Queue(frameMessage, m.Append)
-			return
-		}
-		if to.RaftID == r.self.RaftID%3+1 {
-			r.flushedAt = r.now()
-		}
 		to.conn.Send(frameMessage, m.Append)
 		return
 	}
@@ -88,5 +80,3 @@ func (r *relayer) loop() {
 		}
 	}
 }
-
-var lazy = os.Getenv("LAZY") != ""
