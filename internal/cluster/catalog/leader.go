@@ -19,6 +19,7 @@ type promise struct {
 	standing Standing
 	accepted *Proposal
 	asked    time.Duration
+	abstains bool
 }
 
 // news is what makes a message worth sending at once.
@@ -139,6 +140,11 @@ func (n *Node) Hear(now time.Duration, m Message, r *Reply) {
 	if !p.down {
 		p.missed = m.sent
 	}
+	// A founder that has lost its disk has no committed state to copy. It counts as any lost disk does, which may forget its vote at once.
+	if r != nil && r.Empty && n.State().Revision == 0 && m.Ballot == c.ballot {
+		c.promises[m.To] = promise{asked: m.sent, abstains: true}
+		n.advance()
+	}
 	if p.inFlight, p.down, p.stranger = false, r == nil || r.Stranger, r != nil && r.Stranger; p.down {
 		return
 	}
@@ -152,7 +158,7 @@ func (n *Node) Hear(now time.Duration, m Message, r *Reply) {
 		n.outbid = r.Promised.Term
 		n.standDown(now)
 	case m.Ballot == c.ballot && r.Promised == c.ballot && r.Revision == n.State().Revision:
-		c.promises[m.To] = promise{r.Standing, r.Accepted, m.sent}
+		c.promises[m.To] = promise{standing: r.Standing, accepted: r.Accepted, asked: m.sent}
 		n.advance()
 	}
 }
@@ -168,7 +174,7 @@ func (n *Node) advance() {
 	switch {
 	case n.Ready():
 		c.proposed = n.owed()
-	case c.proposed != nil && n.backed(func(p promise) bool { return p.accepted != nil && p.accepted.Ballot == c.ballot }):
+	case c.proposed != nil && n.backed(func(p promise) bool { return p.abstains || p.accepted != nil && p.accepted.Ballot == c.ballot }):
 		n.replace(c.proposed)
 	}
 }

@@ -71,6 +71,7 @@ const (
 // A Reply answers a Message.
 type Reply struct {
 	Stranger  bool      `json:"stranger,omitempty"` // it is of another lineage, and says no more
+	Empty     bool      `json:"empty,omitempty"`    // but whether its directory is new
 	Revision  uint64    `json:"revision"`
 	Committed *State    `json:"committed,omitempty"` // if the sender lacks it
 	Promised  Ballot    `json:"promised,omitzero"`
@@ -83,7 +84,7 @@ type Reply struct {
 func (n *Node) Answer(now time.Duration, m Message) Reply {
 	d := &n.disk
 	if !n.IsKin(m.Lineage) {
-		return Reply{Stranger: true}
+		return Reply{Stranger: true, Empty: d.Committed.File == ""}
 	}
 	if m.Committed != nil {
 		n.Learn(m.Committed)
