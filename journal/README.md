@@ -129,6 +129,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [the-default-plan](the-default-plan.md): Stripes and routers follow from the machines and nodes, and stripes stay in sets of machines.
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
 - [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
+- [healing](healing.md): The controller replaces what has failed, on the word of two witnesses, and gives it back to a machine that returns.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.
 - [members-that-are-never-reused](members-that-are-never-reused.md): A move adds a new member before it removes the old one.
 - [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.

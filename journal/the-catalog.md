@@ -31,7 +31,22 @@ The invariant is that two committed states of one lineage and revision are equal
 It runs the real nodes and controller through crashes, partitions, late messages, old and empty disks, and commands. Raft groups are only rosters there.
 
 At revision 0 no seat has a token, and every founder counted as seated. In seed 10 a founder voted, went back to its disk from before the vote, and founded a second lineage with the third machine.
-A founder now counts only with its first token. After that, 400 seeds passed.
+A founder now counts only with its first token.
+That passed 400 seeds, but two of 1,000 never got a leader: one founder had been emptied and another rebooted. An empty founder now counts in the quorum of all seats, as any lost disk does. Then 2,000 seeds passed.
+The simulation fails within its default seeds if a rebooted disk keeps its token, or if a new leader ignores what voters have accepted.
+
+## The time of an apply
+
+`STRIPES=1 scripts/time-apply.sh 300` ran 300 supervisors on three cores of a busy computer, one build after the other.
+
+| | Three applies | All supervisors, idle |
+|---|---|--:|
+| 5fccd61 | 9.9, 9.9 and 8.0 s | 0.84 cores |
+| The catalog | 4.8, 4.5 and 2.9 s | 0.54 cores |
+
+That misses the target of 1 s, but the three cores are the limit. In three more applies, of about 5 s each, the command used 0.4 s of CPU, the leader 0.4 s, and each other supervisor about 40 ms.
+Separate machines would do the last part side by side, which has not been measured.
+With the default stripes, 100 machines already starved the three cores. Then 5fccd61 took 10 to 12 s. The catalog took 9.6 s once, and was once interrupted by the run's limit of 100 s, for a cause that we did not find.
 
 ## What is left
 

@@ -1,0 +1,63 @@
+# Healing
+
+**Problem.** Among 1,000 machines deaths are routine, and each left its groups one failure from an outage until an operator ran a command.
+With [the catalog](the-catalog.md) and [moves that add a member first](members-that-are-never-reused.md), healing only has to change the placement. The hard questions were when, and what else that breaks.
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Options | Choice |
+|---|---|---|
+| The operator's file pins every process | Raise the generation at each move; keep it and let `apply` undo the move; or merge | Merge. The first makes the file useless after each death. The catalog lists the machines that each process has left, and a command replaces exactly those pins. A count of moves in the request catches a race |
+| A router's endpoints are in the apiservers' flags | Leave it; move it for good; or move it and bring it back | Bring it back, at its old ports, unless clients have found it. Moved for good, two long reboots would leave an apiserver with no endpoint |
+| How is a bad disk noticed? | The leader polls every group; the supervisor probes the disk; or it reports its replicas' state with each heartbeat | The last. The leader asks nobody while all is well, and one rule covers failed, hung and full disks and a replica that keeps crashing |
+| Who must agree? | The catalog's leader alone; or a second witness | The group's leader for a replica, and the other voters for a router. A dead supervisor or one cut link then moves nothing |
+| Which silent machines pause healing? | All; or those that are news | Those silent for half of `heal_after`, and not given up. Otherwise one flapping machine, or the first death among eight, would stop healing for good |
+| What is rebalanced? | Anything uneven; or only what healing displaced, and new machines | The second. A planned pin cannot be told from an operator's. Sending replicas home also restores the planned layout exactly |
+| A machine that keeps dying | A fixed probation; or one that doubles | It doubles. In the simulation, deaths five to ten of one machine cause no copy |
+| Does `recover --catalog` turn healing off? | Yes, as first designed; or no | No. It would stay off unnoticed. The new leader waits for `heal_after` anyway, and each group's log has the last word |
+
+`heal_after` counts as at least 5 s. Machines without a seat get a message every 2 s, so with less, a zone's first machine would be replaced before its last was missed.
+
+## Measured
+
+`scripts/drill-changes.sh` ran ten machines and the drill on three cores of a busy computer, without TLS, with `heal_after: 5s`. The load was 300 renewals and 7,500 events a second, a twentieth of the target.
+
+| Run | Renewals stored | Their p99 | Events stored | Whole again, after `heal_after` |
+|---|--:|--:|--:|---|
+| Nothing happens | 100% | 23 ms | 100% | |
+| The leaders of the leases, the catalog and the events die in turn | 100% | 53 ms | 98.1% | 3.2, 8.5 and 5.0 s |
+| The same, seed 2 | 100% | 49 ms | 98.7% | 4.1, 5.6 and 9.1 s |
+| The same, seed 3 | 100% | 40 ms | 99.1% | 3.0, 13.0 and 3.8 s |
+| A rolling upgrade with its supervisors, finalized in 83 s | 100% | 28 ms | 99.9% | |
+
+No answer was wrong. The missing events were never sent, since the drill bounds its calls in flight. A death of the catalog's leader adds its election, of 3 to 4 s.
+
+The time to copy is that of rebuilding the same machine from an empty directory, after the flood:
+
+| The machine holds | Rebuilt in | Healed in | Ratio |
+|--:|--:|--:|--:|
+| 148 MB | 1.2 s | 2.5 s | 2.1 |
+| 460 MB | 2.5 s | 3.9 s | 1.6 |
+| 461 MB | 2.7 s | 3.7 s | 1.4 |
+
+So healing costs 1 to 1.5 s beyond the copy, and misses the target of twice the copy only where that takes about a second.
+
+Two fault tests check a record of calls, on nine machines with TLS. In one, three machines die and return with their old disks. In the other, a zone is cut off and a machine flaps, and nothing moves.
+All 36,796 and 16,808 lease writes were stored. Their p99 was 453 and 183 ms on those three cores, which the first run shared with other fault tests.
+
+## Wrong guesses
+
+- **That routers learn members from the shard.** They learnt them from their machine's `cluster.yaml`. The independent check filled an apiserver's disk, and after two healed deaths its routers knew one of the three lease replicas: 4,017 of 13,760 writes failed.
+  A router now asks other machines for the file while its own supervisor does not keep that current. To send members in beacons would fail once the last member that a router knew had gone.
+- **That a router's way home was simple.** A hold on its machine made the controller forget the home. If the stand-in died, the router went home with new ports. `TestARouterGetsItsOwnPortsBack` showed both.
+- **That an attempt which finds no room is cheap.** Each builds the file several times, and was repeated in every round. It now rests for a tenth of `heal_after`.
+- **That operations could keep moves out.** A `restart` waits for a dead replica, so it would have kept that from being replaced for ever. Moves now run beside it.
+
+## Left open
+
+- Nothing here has run at the full load, or on separate machines.
+- Two machines of fewer than twenty that fail within half of `heal_after` pause healing until one is drained.
+- The check for room counts memory, but not a disk's free space. A replica that lands on a full disk moves on after another `heal_after`.
+- Machines are not rebalanced by load, and a slow one is not replaced.
