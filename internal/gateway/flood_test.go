@@ -64,6 +64,24 @@ func TestArrivingNodesListInTurn(t *testing.T) {
 	node.call("GET", "/api/v1/services", "").want(t, 200)
 }
 
+func TestNodesStatusesWaitInTurn(t *testing.T) {
+	t.Parallel()
+	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/pods/") { // whose shard is down
+			<-r.Context().Done()
+		}
+	})
+	node := r.node()
+	node.call("PUT", leasePath, "a").want(t, 200)
+	for range 60 {
+		request := node.request("PATCH", "/api/v1/namespaces/shop/pods/web/status", strings.NewReader("{}"))
+		go node.do(request)
+	}
+	eventually(t, "statuses to wait", func() bool { return r.handler.statuses.Stats().Waiting > 0 })
+	node.call("PUT", leasePath, "a").want(t, 200)
+	node.call("PATCH", "/api/v1/nodes/a/status", "{}").want(t, 200)
+}
+
 func TestSlowBodiesHoldNoSeatAndOnlyTheirCallersRoom(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
 		r := newRig(t)

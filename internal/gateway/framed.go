@@ -19,8 +19,8 @@ import (
 // framedBytes covers all that a framed request holds beside its head, its body and its answer.
 const framedBytes = 4 << 10
 
-// A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events and watches of callers with certificates,
-// and nodes' calls about single objects, which is nearly all that nodes send.
+// A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events, statuses and watches of callers with certificates,
+// and nodes' other calls about single objects, which is nearly all that nodes send.
 type framed struct {
 	request
 	head    h2.Head
@@ -117,9 +117,9 @@ func (f *framed) Received(data []byte, last bool) {
 	f.flushStream(last)
 }
 
-// flushStream leaves the answer for a Lease or an Event to go in one write, at its end. Any other may be a stream.
+// flushStream leaves an answer that cannot be a stream to go in one write, at its end.
 func (f *framed) flushStream(last bool) {
-	if f.Kind != apicall.Lease && f.Kind != apicall.Event && !last {
+	if (f.Kind == apicall.Watch || f.Kind == apicall.Other) && !last {
 		f.stream.Flush()
 	}
 }

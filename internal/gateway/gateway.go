@@ -6,7 +6,7 @@
 //	identity   finds out who calls
 //	apicall    sorts it
 //	room       bounds the memory that it holds
-//	gate       holds it back, if it is an Event, or a node's list or watch on a new connection
+//	gate       holds it back, if it is an Event, a node's write of a status, or a node's list or watch on a new connection
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
 //	upstream   carries any other to an apiserver
 //
@@ -123,6 +123,7 @@ func (g *Gateway) beat(ctx context.Context) {
 		g.apiservers.AwaitRounds()
 		g.handler.events.Stats()
 		g.handler.directEvents.Stats()
+		g.handler.statuses.Stats()
 		g.handler.arrivals.Stats()
 		g.options.Pulse()
 	}

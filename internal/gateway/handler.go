@@ -15,16 +15,18 @@ import (
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
-// A node is arriving for arrivalTime after it has connected, and lists and watches all that it needs. Each of those
-// has a seat for at most arrivalSeatTime, so that a resource whose shard is down does not hold up the others.
 const (
-	arrivalTime     = time.Minute
-	arrivalSeatTime = 250 * time.Millisecond
+	// A node is arriving for this long after it has connected, and lists and watches all that it needs.
+	arrivalTime = time.Minute
+	// Only an Event keeps its seat for longer than this, so a resource whose shard is down does not hold up the others at its gate.
+	longestSeat = 250 * time.Millisecond
 )
 
 var (
-	eventPolicy   = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 12 * time.Millisecond}
-	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, Patience: 20 * time.Second}
+	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 12 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond}
+	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
+	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
+	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
 	// No apiserver works on them, so only the gateway's own lag takes seats away.
 	directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}
@@ -32,22 +34,22 @@ var (
 
 // A handler has what all requests share.
 type handler struct {
-	callers          *identity.Callers
-	room             *room.Room
-	direct           *direct.Writer // nil without --direct
-	directEvents     *gate.Gate
-	events, arrivals *gate.Gate
-	watches          *watches
-	apiservers       *upstream.Set
-	proxyLog         *log.Logger
-	metrics          *metrics
-	leaving          atomic.Bool
+	callers                    *identity.Callers
+	room                       *room.Room
+	direct                     *direct.Writer // nil without --direct
+	directEvents               *gate.Gate
+	events, statuses, arrivals *gate.Gate
+	watches                    *watches
+	apiservers                 *upstream.Set
+	proxyLog                   *log.Logger
+	metrics                    *metrics
+	leaving                    atomic.Bool
 }
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
-		events: gate.New(eventPolicy), arrivals: gate.New(arrivalPolicy), watches: newWatches(), metrics: newMetrics(),
+		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), watches: newWatches(), metrics: newMetrics(),
 		proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }

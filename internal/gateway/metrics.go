@@ -75,7 +75,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		c := g.credentials.Load()
 		return float64(min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix()))
 	})
-	gates := map[string]*gate.Gate{"events": h.events, "arrivals": h.arrivals}
+	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents
 		for _, op := range h.direct.Clearance.Ops {

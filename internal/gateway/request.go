@@ -64,7 +64,11 @@ func (r *request) gate() *gate.Gate {
 		return r.directEvents
 	case r.Kind == apicall.Event:
 		return r.events
-	case (r.Kind == apicall.List || r.Kind == apicall.Watch) && user != nil && user.Node && time.Since(r.peer.Since) < arrivalTime:
+	case user == nil || !user.Node:
+		return nil
+	case r.Kind == apicall.Status:
+		return r.statuses
+	case (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
 		return r.arrivals
 	default:
 		return nil
@@ -95,7 +99,7 @@ func (r *request) seated(turn *gate.Turn) {
 		return
 	}
 	if r.Kind != apicall.Event {
-		time.AfterFunc(arrivalSeatTime, func() { turn.Leave(true) })
+		time.AfterFunc(longestSeat, func() { turn.Leave(true) })
 	}
 	r.send()
 }
@@ -139,6 +143,7 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	r.turn.Leave(served)
 	if r.Kind == apicall.Lease && r.method != http.MethodGet && served && from.General {
 		r.events.LeaseTook(took)
+		r.statuses.LeaseTook(took)
 		r.arrivals.LeaseTook(took)
 	}
 }

@@ -15,15 +15,18 @@ type Kind uint8
 
 // The kinds.
 const (
-	Other Kind = iota
-	Lease      // reads or writes one node's Lease
-	Event      // writes one Event, in either API group
+	Other  Kind = iota
+	Lease       // reads or writes one node's Lease
+	Event       // writes one Event, in either API group
+	Status      // writes one object's status
 	List
 	Watch
 	Kinds = int(iota) // how many there are
 )
 
-func (k Kind) String() string { return [...]string{"other", "lease", "event", "list", "watch"}[k] }
+func (k Kind) String() string {
+	return [...]string{"other", "lease", "event", "status", "list", "watch"}[k]
+}
 
 // A Call is what the gateway knows of a request without reading its body.
 type Call struct {
@@ -43,6 +46,8 @@ func Of(method, path, query string) Call {
 		if reads {
 			call.Kind = Watch
 		}
+	case writes && t.subresource == "status":
+		call.Kind = Status
 	case t.subresource != "":
 	case reads && t.name == "" && asksToWatch(query):
 		call.Kind = Watch

@@ -22,6 +22,8 @@ func kindOf(method string, info *request.RequestInfo) Kind {
 	case !info.IsResourceRequest:
 	case method == http.MethodGet && info.Verb == "watch":
 		return Watch
+	case writes && info.Subresource == "status":
+		return Status
 	case info.Subresource != "":
 	case info.Verb == "list":
 		return List
@@ -43,7 +45,7 @@ func TestRequestsAreSortedAsTheAPIServerSortsThem(t *testing.T) {
 				one("/api/v1", "/apis/events.k8s.io/v1", "/apis/coordination.k8s.io/v1", "/apis/example.com/v1", "/apis", "/logs/v1"),
 				one("", "", "", "/watch", "/proxy"),
 				one("/namespaces/kube-node-lease", "/namespaces/events", "", "/namespaces"),
-				one("/events", "/leases", "/pods", "/status", ""), one("", "/a", "/events"), one("", "", "/proxy/events"), one("", "/"),
+				one("/events", "/leases", "/pods", "/status", ""), one("", "/a", "/events"), one("", "", "/proxy/events", "/status"), one("", "/"),
 			}, "")}
 			info, err := theirs.NewRequestInfo(&http.Request{Method: method, URL: u})
 			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace}); err == nil && got != want {

@@ -23,6 +23,8 @@ type Policy struct {
 	LeastSeats int
 	// Allowance is how much the gate's requests may slow each other down.
 	Allowance time.Duration
+	// LeaseAllowance is how much they may add to the time in which nine in ten Leases are written.
+	LeaseAllowance time.Duration
 }
 
 const shedEvery = 10 * time.Millisecond

@@ -6,8 +6,6 @@ import (
 )
 
 const (
-	// leaseAllowance is how much a gate's requests may add to the time in which nine in ten Leases are written.
-	leaseAllowance = 8 * time.Millisecond
 	// Before a slow or uneven store, an allowance grows up to this.
 	mostAllowance = 25 * time.Millisecond
 
@@ -46,7 +44,7 @@ type limit struct {
 func newLimit(p Policy) limit {
 	return limit{
 		seats: 2 * float64(p.LeastSeats), least: p.LeastSeats,
-		leases: gauge{quantile: 0.9, allowance: leaseAllowance},
+		leases: gauge{quantile: 0.9, allowance: p.LeaseAllowance},
 		own:    gauge{quantile: 0.5, allowance: p.Allowance},
 	}
 }

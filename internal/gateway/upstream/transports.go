@@ -24,11 +24,12 @@ var ways = [apicall.Kinds]struct {
 	// coresPerLoop is for how many of the gateway's cores one more loop reads Relays. It is 0 for a kind that has none.
 	coresPerLoop int
 }{
-	apicall.Lease: {64 << 10, 3 * time.Second, 16},
-	apicall.Event: {64 << 10, 3 * time.Second, 8},
-	apicall.Watch: {64 << 10, 10 * time.Second, 4},
-	apicall.List:  {512 << 10, 10 * time.Second, 0},
-	apicall.Other: {256 << 10, 10 * time.Second, 8},
+	apicall.Lease:  {64 << 10, 3 * time.Second, 16},
+	apicall.Event:  {64 << 10, 3 * time.Second, 8},
+	apicall.Status: {64 << 10, 10 * time.Second, 8},
+	apicall.Watch:  {64 << 10, 10 * time.Second, 4},
+	apicall.List:   {512 << 10, 10 * time.Second, 0},
+	apicall.Other:  {256 << 10, 10 * time.Second, 16},
 }
 
 // Window returns the most bytes of an answer that the gateway holds for a caller that does not read it.
