@@ -54,6 +54,7 @@ func addRolloutFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 func addServerFlags(cmd *cobra.Command, o *plane.Flags) {
 	flags := cmd.Flags()
 	flags.StringVar(&o.Direct, "direct", "", "what the gateways write straight to the store, as in events,leases")
+	flags.IntVar(&o.LeaseAPIServers, "lease-apiservers", 0, "how many of the apiservers the gateways keep for Leases")
 	flags.StringArrayVar(&o.GatewayFlags, "gateway-flag", nil, "one more flag for each gateway")
 	flags.StringArrayVar(&o.APIServerFlags, "apiserver-flag", nil, "one more flag for each apiserver")
 }

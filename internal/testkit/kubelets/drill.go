@@ -30,13 +30,13 @@ func (o *Options) Validate() error {
 		return err
 	}
 	const otherFiles = 500
-	switch {
+	switch unfit := o.Plane.Check(o.Plane.APIServers, o.Plane.Gateways); {
 	case uint64(o.Load.Nodes)+otherFiles > files.Cur:
 		return fmt.Errorf("%d nodes need a connection each, and a process may open only %d files: raise `ulimit -n`", o.Load.Nodes, files.Cur)
 	case o.Plane.APIServers < 1 || o.Plane.Gateways < 0 || max(o.Plane.APIServers, o.Plane.Gateways) > plane.MostServers:
 		return fmt.Errorf("the drill runs 1 to %d apiservers, and 0 to %[1]d gateways", plane.MostServers)
-	case o.Plane.Direct != "" && o.Plane.Gateways == 0:
-		return errors.New("direct writes need a gateway")
+	case unfit != nil:
+		return unfit
 	case o.Kill != "" && o.Pause != "":
 		return errors.New("a drill has one fault: a kill or a pause")
 	case o.Kill != "" || o.Pause != "":

@@ -39,7 +39,8 @@ func (k *Kit) gatewayCommand(program string, at Address, storeFlags ...string) [
 	}
 	proxy := k.pair("front-proxy-client")
 	argv := []string{
-		program, "--listen", at.String(), "--metrics-listen", at.Next().String(), "--kubeconfig", k.kubeconfig(), "--apiservers", strings.Join(apiservers, ","),
+		program, "--listen", at.String(), "--metrics-listen", at.Next().String(), "--kubeconfig", k.kubeconfig(),
+		"--lease-apiservers", strings.Join(apiservers[:k.LeaseAPIServers], ","), "--apiservers", strings.Join(apiservers[k.LeaseAPIServers:], ","),
 		"--client-ca-file", k.authority.file, "--proxy-client-cert-file", proxy.cert, "--proxy-client-key-file", proxy.key,
 	}
 	if k.Direct != "" {

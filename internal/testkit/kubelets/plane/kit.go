@@ -45,7 +45,19 @@ type Servers struct {
 // Flags are those of the servers that a drill lets its user choose.
 type Flags struct {
 	Direct                       string // the gateways' --direct, if any
+	LeaseAPIServers              int    // how many of the first apiservers the gateways keep for Leases
 	APIServerFlags, GatewayFlags []string
+}
+
+// Check says why the flags do not fit so many servers.
+func (f Flags) Check(apiservers, gateways int) error {
+	switch {
+	case (f.Direct != "" || f.LeaseAPIServers != 0) && gateways == 0:
+		return errors.New("direct writes and apiservers for Leases need a gateway")
+	case f.LeaseAPIServers < 0 || f.LeaseAPIServers >= apiservers:
+		return fmt.Errorf("of %d apiservers, 0 to %d can be kept for Leases", apiservers, apiservers-1)
+	}
+	return nil
 }
 
 // A Kit is a directory with the certificates that kubeadm would make for some Servers, and an administrator's kubeconfig. It is safe for concurrent use.

@@ -17,6 +17,9 @@ const serversFile = "servers.json"
 
 // Prepare fills dir with all that a control plane on separate machines needs, also the store's cluster file and certificates. Every machine gets a copy.
 func Prepare(ctx context.Context, servers Servers, keyspace, clusterFile, dir string) error {
+	if err := servers.Check(len(servers.APIServers), len(servers.Gateways)); err != nil {
+		return err
+	}
 	k, err := newKit(servers, dir)
 	if err != nil {
 		return err
@@ -44,7 +47,7 @@ func Open(dir string) (_ *Kit, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("`keyspace-gateway drill prepare` makes the directory: %w", err)
 	}
-	if json.Unmarshal(text, &k.Servers) != nil || len(k.APIServers) == 0 {
+	if json.Unmarshal(text, &k.Servers) != nil || k.Check(len(k.APIServers), len(k.Gateways)) != nil {
 		return nil, fmt.Errorf("%s does not name a drill's servers", k.path(serversFile))
 	}
 	k.authority, err = openAuthority(k.pair("ca"))
