@@ -23,7 +23,7 @@ const (
 )
 
 var (
-	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 12 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond}
+	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}

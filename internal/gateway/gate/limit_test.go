@@ -9,7 +9,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-var policy = Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 12 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond}
+var policy = Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 
 const round = 100 * time.Millisecond
 
