@@ -51,7 +51,7 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 			}
 		}},
 	}
-	for _, namespace := range f.eventScopes() {
+	for _, namespace := range f.namespaces() {
 		if !f.WatchEvents {
 			break
 		}
@@ -62,14 +62,6 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 		}})
 	}
 	return keepWatching(ctx, func(name string) { f.recorder.Count(name, 1) }, watches...)
-}
-
-// eventScopes returns the namespaces in which to watch and list the fleet's Events.
-func (f *Fleet) eventScopes() []string {
-	if f.Part == "" {
-		return []string{metav1.NamespaceAll}
-	}
-	return f.namespaces()
 }
 
 // sight returns no crew for an Event of the controller manager's.
@@ -142,7 +134,7 @@ func (f *Fleet) listLeases(ctx context.Context, into listing) error {
 }
 
 func (f *Fleet) listEvents(ctx context.Context, into listing) (err error) {
-	for _, namespace := range f.eventScopes() {
+	for _, namespace := range f.namespaces() {
 		pages := pager.New(func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
 			return f.Admin.CoreV1().Events(namespace).List(ctx, o)
 		})
