@@ -47,11 +47,11 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	}
 	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
 		h.metrics.count(f.Kind, shed)
-		return h2.Refusal(apicall.RetryAfter())
+		return h2.Refusal{RetryAfter: apicall.RetryAfter(), Hold: h.brake.Hold()}
 	}
 	if f.claimed = f.claim(framedBytes + headBytes(head.URI, head.Fields) + 2*head.Length); !h.room.Take(f.claimed) {
 		h.metrics.count(f.Kind, noRoom)
-		return h2.Refusal(apicall.RetryAfter())
+		return h2.Refusal{RetryAfter: apicall.RetryAfter()}
 	}
 	f.way, f.head.Fields = f, slices.Clone(head.Fields)
 	return f

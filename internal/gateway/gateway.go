@@ -111,6 +111,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	if writer != nil {
 		go g.handler.directEvents.FollowLag(ctx, func() time.Duration { return max(g.front.Loops.Lag(), writer.EventLag()) })
 	}
+	go g.handler.brake.FollowLag(ctx, g.front.Loops.Lag)
 	go g.reload(ctx)
 	go g.beat(ctx)
 	return g, nil

@@ -39,6 +39,7 @@ type handler struct {
 	direct                     *direct.Writer // nil without --direct
 	directEvents               *gate.Gate
 	events, statuses, arrivals *gate.Gate
+	brake                      gate.Brake
 	watches                    *watches
 	apiservers                 *upstream.Set
 	proxyLog                   *log.Logger

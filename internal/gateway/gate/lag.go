@@ -40,10 +40,14 @@ func (c ceiling) after(lag time.Duration, seated int) ceiling {
 
 // FollowLag gives the gate a ceiling, and returns when ctx ends.
 func (g *Gate) FollowLag(ctx context.Context, lag func() time.Duration) {
+	followLag(ctx, lag, g.lagged)
+}
+
+func followLag(ctx context.Context, lag func() time.Duration, standing func(time.Duration)) {
 	var latest [standingLags]time.Duration
 	for i := 0; pause.For(ctx, lagEvery); i++ {
 		latest[i%standingLags] = lag()
-		g.lagged(slices.Min(latest[:]))
+		standing(slices.Min(latest[:]))
 	}
 }
 

@@ -8,6 +8,23 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
+func TestRefusalsAreHeldOnlyAfterALag(t *testing.T) {
+	var b Brake
+	meanHoldAfter := func(d, lag time.Duration) (mean time.Duration) {
+		for range d / lagEvery {
+			b.lagged(lag)
+		}
+		for range 1000 {
+			mean += b.Hold() / 1000
+		}
+		return mean
+	}
+	calm, lagging, later := meanHoldAfter(time.Minute, lagAllowance), meanHoldAfter(time.Minute, time.Second), meanHoldAfter(15*time.Second, 0)
+	if calm != 0 || lagging < 2*time.Second || lagging > 4*time.Second || later != 0 {
+		t.Errorf("refusals were held for %v, then %v, and then %v", calm, lagging, later)
+	}
+}
+
 func TestSeatsFallWithTheLagAndReturn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New(Policy{Level: admission.Bulk, LeastSeats: MostSeats})

@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -56,6 +57,7 @@ type Conn struct {
 	lastID             uint32
 	leaving, lingering bool // GOAWAY has been sent, and the last answer
 	due                []notice
+	holding            atomic.Bool // a Refusal
 
 	watchdog *time.Timer
 	watched  progress // at its last look

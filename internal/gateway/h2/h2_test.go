@@ -69,7 +69,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *server) take(head Head) Taker {
 	switch head.URI {
 	case "/refused":
-		return Refusal("2")
+		return Refusal{RetryAfter: "2"}
 	case "/taken", "/taken/held":
 		s.running.Add(1)
 		return &taker{server: s, holds: head.URI != "/taken"}

@@ -2,6 +2,7 @@ package h2
 
 import (
 	"net/http"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -18,13 +19,28 @@ type Taker interface {
 	Released()
 }
 
-// A Refusal is a Taker that answers with 429 and this Retry-After. The request's body is not kept, but the answer waits for its end:
+// A Refusal is a Taker that answers with 429. The request's body is not kept, but the answer waits for its end:
 // a client that got it sooner would reset the stream, which costs both sides more.
-type Refusal string
+type Refusal struct {
+	RetryAfter string
+	// Hold delays the answer, unless the connection has a held one already. So they never use up its streams.
+	Hold time.Duration
+}
 
 // Arrived answers.
 func (r Refusal) Arrived(s *Stream, _ []byte) {
-	s.Answer(http.StatusTooManyRequests, []Field{{Name: "retry-after", Value: string(r)}}, nil)
+	if r.Hold == 0 || s.conn.holding.Swap(true) {
+		r.answer(s)
+		return
+	}
+	time.AfterFunc(r.Hold, func() {
+		s.conn.holding.Store(false)
+		r.answer(s)
+	})
+}
+
+func (r Refusal) answer(s *Stream) {
+	s.Answer(http.StatusTooManyRequests, []Field{{Name: "retry-after", Value: r.RetryAfter}}, nil)
 }
 
 // Sent does nothing.
