@@ -12,16 +12,21 @@ const (
 	// kube-apiserver grants a twentieth more than its --event-ttl, up to a minute, and uses the lease for that long.
 	sparePart  = 21
 	longestUse = 10 * time.Second
+	// mostSpares last for 100 ms at 160,000 writes a second.
+	mostSpares = 16
 )
 
-// ttlLeases shares out TTL leases among writes. It asks for the next when a tenth of one is used, so that a flood does not wait for grants.
+// ttlLeases shares out TTL leases among writes. It asks for spare ones when a tenth of one is used, so that a flood does not wait for grants.
+// A flood can use a lease up sooner than the shard grants one. So each that is used up doubles the spares, until one ends unused.
 type ttlLeases struct {
 	grant func(seconds int64) (id int64, err error)
 
 	mu            sync.Mutex
 	seconds       int64
-	current, next ttlLease
-	asking        *asking // nil unless a grant is under way
+	current       ttlLease
+	spares        []ttlLease // the oldest first
+	wanted, asked int        // spares, and of those the ones whose grants are under way
+	asking        *asking    // ends with the next grant
 }
 
 type ttlLease struct {
@@ -41,7 +46,7 @@ func (t *ttlLeases) set(seconds int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if seconds != t.seconds {
-		t.seconds, t.current, t.next = seconds, ttlLease{}, ttlLease{}
+		t.seconds, t.current, t.spares = seconds, ttlLease{}, nil
 	}
 }
 
@@ -64,18 +69,25 @@ func (t *ttlLeases) tryTake(now time.Time) (id int64, wait *asking) {
 	if t.seconds == 0 {
 		return 0, nil
 	}
-	if !t.current.usable(now) {
-		t.current, t.next = t.next, ttlLease{}
+	if t.wanted == 0 {
+		t.wanted, t.asking = 1, &asking{done: make(chan struct{})}
+	}
+	for !t.current.usable(now) && len(t.spares) > 0 {
+		if t.current.room > 0 {
+			t.wanted = 1
+		}
+		t.current, t.spares = t.spares[0], t.spares[1:]
 	}
 	usable := t.current.usable(now)
-	if t.asking == nil && !t.next.usable(now) && (!usable || t.current.room <= keysPerLease*9/10) {
-		t.asking = &asking{done: make(chan struct{})}
+	for ; len(t.spares)+t.asked < t.wanted && (!usable || t.current.room <= keysPerLease*9/10); t.asked++ {
 		go t.ask(t.seconds)
 	}
 	if !usable {
 		return 0, t.asking
 	}
-	t.current.room--
+	if t.current.room--; t.current.room == 0 {
+		t.wanted = min(2*t.wanted, mostSpares)
+	}
 	return t.current.id, nil
 }
 
@@ -85,11 +97,11 @@ func (t *ttlLeases) ask(seconds int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if err == nil && seconds == t.seconds {
-		t.next = ttlLease{id, keysPerLease, until}
+		t.spares = append(t.spares, ttlLease{id, keysPerLease, until})
 	}
 	t.asking.err = err
 	close(t.asking.done)
-	t.asking = nil
+	t.asked, t.asking = t.asked-1, &asking{done: make(chan struct{})}
 }
 
 // learn passes on the error of a write with a lease.

@@ -12,7 +12,7 @@ import (
 func TestTTLLeasesAreSharedWithinTheirLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var granted atomic.Int64
-		var keys [8]atomic.Int64
+		var keys [mostSpares]atomic.Int64
 		leases := ttlLeases{seconds: 3660, grant: func(int64) (int64, error) {
 			time.Sleep(10 * time.Millisecond)
 			return granted.Add(1), nil
@@ -42,6 +42,28 @@ func TestTTLLeasesAreSharedWithinTheirLimits(t *testing.T) {
 		fresh := take()
 		if leases.drop(fresh); fresh <= old || take() == fresh {
 			t.Error("a lease that is old, or gone, was used again")
+		}
+	})
+}
+
+func TestAFloodOutrunsNoSlowGrant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const grantTime = 100 * time.Millisecond
+		var granted atomic.Int64
+		leases := ttlLeases{seconds: 3660, grant: func(int64) (int64, error) {
+			time.Sleep(grantTime)
+			return granted.Add(1), nil
+		}}
+		for ms := range 2000 {
+			for range 100 {
+				if _, wait := leases.tryTake(time.Now()); wait != nil && ms >= 1000 {
+					t.Fatalf("a write had to wait %d ms into a flood of 100,000 a second", ms)
+				}
+			}
+			time.Sleep(time.Millisecond)
+		}
+		if time.Sleep(grantTime); granted.Load() > 200+mostSpares {
+			t.Errorf("%d leases were granted", granted.Load())
 		}
 	})
 }
