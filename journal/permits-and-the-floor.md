@@ -38,6 +38,12 @@ Writes took longer than the time between floors, so nearly all were skipped and 
 Now each such floor doubles the wait for the next, up to 1.6 s, and each 5 s without one halves it. That alone took the 24 stripes from 2,800 events/s to 8,200 and 8,600.
 In two runs of the other test, on four cores where it had had three, no write timed out. A critical shard keeps its 100 ms, since its reads matter more.
 
+## A writer without permits
+
+A router that has no port for a striped shard still ends parts of leases there, through a client of the ordering group alone. That client had no permits, and that group no longer recalls.
+So a canceled Revoke could run after a get had found its key: 59 of 485 did. Reading the protocol did not show it, nor did the simulation, whose routers all serve the shard. Each client of an ordering group now takes permits unless it
+only carries reports, and a striped shard refuses a client's write that has none.
+
 ## How it was checked
 
 The simulation cancels writes and reads other stripes, freezes routers, replaces the ordering leader, and ends some runs by recovering every group from one disk.

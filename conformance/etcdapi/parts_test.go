@@ -195,6 +195,12 @@ func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
 		"lanes: [{name: main, unified: true}, {name: own, shards: [default]}]"})
 	unified := cluster.Client("")
 	revokers := []*clientv3.Client{unified, cluster.Client("default")}
+	for _, revoker := range revokers { // a striped shard refuses a revoke that it could not settle
+		id := grant(t, unified, 600)
+		put(t, unified, eventKey, "", clientv3.WithLease(id))
+		_, err := revoker.Revoke(within(t), id)
+		must(t, err)
+	}
 	var found []string
 	keys := []string{podKey, "/registry/events/ns/e"}
 	for i := range 120 {

@@ -143,6 +143,9 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 		op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || op == shardapi.OpRaiseFloor || op == shardapi.OpExclude || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
+	if w.Tied && len(in.self.Shard.Served().Stripes) > 0 { // it has no permit, so no read would settle it
+		return shardapi.Reply{Code: shardapi.Malformed}
+	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {
 		if in.request.ParseCommand(&w.Command) != nil {
 			return shardapi.Reply{Code: shardapi.Malformed}

@@ -67,7 +67,7 @@ func (c *core) newStripe() *stripe {
 		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
 		order: shardclient.New(shardclient.Options{
-			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log,
+			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Reports: true,
 		}),
 	}
 }

@@ -40,8 +40,10 @@ type Options struct {
 	Keyless bool
 	// Tenure is nil unless the Client is a router's.
 	Tenure Tenure
-	// Docket is shared by the Clients that write to the groups of one striped shard.
+	// Docket is shared by the Clients that write to the groups of one striped shard. A Client of the ordering group alone makes its own.
 	Docket *session.Docket
+	// Reports says that the Client only carries a stripe's reports to its ordering group. No read need settle those.
+	Reports bool
 }
 
 // A View is what the Client last heard of its shard.
@@ -81,6 +83,9 @@ type Client struct {
 
 // New returns a Client and starts connecting to the shard's replicas.
 func New(o Options) *Client {
+	if o.Docket == nil && len(o.Shard.Stripes) > 0 && !o.Reports {
+		o.Docket = session.NewDocket(time.Now)
+	}
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	stripes := 0
