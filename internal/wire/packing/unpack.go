@@ -1,10 +1,6 @@
 package packing
 
-import (
-	"slices"
-
-	"example.com/keyspace.git/internal/wire/warm"
-)
+import "slices"
 
 // Unpack appends the value that was packed under key. It returns ErrCorrupt, and b, if it needs a dictionary that the set lacks.
 func (s Set) Unpack(b, key, packed []byte) ([]byte, error) { return s.unpack(b, key, packed, nil) }
@@ -19,8 +15,6 @@ func (s Set) unpack(b, key, packed, taken []byte) ([]byte, error) {
 	}
 	grown := slices.Grow(b, size)[:len(b)+size]
 	value := grown[len(b):]
-	warm.Bytes(value)
-	warm.Room(grown, size) // for the next key
 	steps, ok := d.code.decode(value[size-count:], rest)
 	if !ok || !d.follow(steps, key, value, taken, size-count) {
 		return b, ErrCorrupt

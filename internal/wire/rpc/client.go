@@ -169,7 +169,7 @@ func (c *Conn) headersLocked(id uint32, h *headers, endStream bool) error {
 	}
 	first := !s.responding
 	if s.responding = true; first {
-		c.prepareReplyLocked(s)
+		c.warmLocked(id + 2*answersAhead)
 	}
 	switch {
 	case first && h.code == "" && (h.httpStatus != "200" || !h.isGRPC):

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -21,7 +20,6 @@ var statusDeadline = status.New(codes.DeadlineExceeded, "context deadline exceed
 type clientCall struct {
 	unary
 	done     func(reply []byte, st *status.Status)
-	buffer   *[maxFrameBytes]byte // or nil
 	failure  *status.Status
 	deadline time.Time // zero for none
 }
@@ -60,16 +58,9 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 // answersAhead is how far ahead of the answer that is being read a call is warmed. Answers mostly come in order.
 const answersAhead = 2
 
-// replyBuffers are taken only when an answer begins, so a run of answers passes through one that is in the cache.
-var replyBuffers = sync.Pool{New: func() any { return new([maxFrameBytes]byte) }}
-
-func (c *Conn) prepareReplyLocked(s *stream) {
-	if call, ok := s.exchange.(*clientCall); ok && s.message == nil {
-		call.buffer = replyBuffers.Get().(*[maxFrameBytes]byte)
-		s.message = call.buffer[:0]
-	}
-	if later := c.t.streams.get(s.id + 2*answersAhead); later != nil {
-		warm.Object(later)
+func (c *Conn) warmLocked(id uint32) {
+	if s := c.t.streams.get(id); s != nil {
+		warm.Object(s)
 	}
 }
 
@@ -97,10 +88,7 @@ func (c *clientCall) notify() {
 	} else {
 		c.done(nil, c.failure)
 	}
-	if c.buffer != nil {
-		replyBuffers.Put(c.buffer)
-	}
-	*c = clientCall{}
+	*c = clientCall{unary: c.recycled()}
 	clientCalls.Put(c)
 }
 

@@ -138,18 +138,9 @@ func (in *inbound) decode(h http2.FrameHeader, fragment []byte) error {
 	if in.block.bytes += frameHeaderBytes + int(h.Length); in.block.bytes > maxHeaderBytes {
 		return errExcess
 	}
-	whole := h.Type == http2.FrameHeaders && h.Flags.Has(http2.FlagHeadersEndHeaders) && !h.Flags.Has(http2.FlagHeadersPriority)
-	if meaning := in.known.find(fragment); whole && meaning != nil {
-		in.headers, in.block.id = *meaning, 0
-		return nil
-	}
 	if _, err := in.decoder.Write(fragment); err != nil {
 		return errCompression
 	}
-	if in.known == nil && h.StreamID > 2*busyStreams {
-		in.known = new(knownBlocks)
-	}
-	in.known.note(fragment, whole, &in.headers)
 	if h.Flags.Has(http2.FlagHeadersEndHeaders) {
 		in.block.id = 0
 		if in.decoder.Close() != nil {

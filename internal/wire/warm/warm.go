@@ -22,9 +22,6 @@ func Room(b []byte, bytes int) {
 	}
 }
 
-// Bytes warms the beginning of b.
-func Bytes(b []byte) { Memory(unsafe.Pointer(unsafe.SliceData(b)), uintptr(min(len(b), 8<<10))) }
-
 // A Warmer knows what memory it is about to need.
 type Warmer interface{ Warm() }
 
