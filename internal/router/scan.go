@@ -10,6 +10,7 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 // maxPagesAhead is how many pages one list reads at once, while its pool has room to spare.
@@ -58,6 +59,7 @@ type page struct {
 
 func (s *shard) readPage(ctx context.Context, t admission.Ticket, read shardclient.Read) page {
 	reply, buffer := s.read(ctx, t, read)
+	threads.WidenFor(len(reply.Body))
 	p := page{revision: reply.Revision, buffer: buffer, err: errorOf(reply)}
 	if p.err == nil {
 		p.Page, p.err = shardapi.ParsePage(reply.Body)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 const (
@@ -140,6 +141,9 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 	request.Ranges = coverOf(spans).ranges()
 	request.MaxBytes = h.pageBytes(len(request.Ranges))
 	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
+	if c.page != nil {
+		threads.WidenFor(len(c.page.events))
+	}
 
 	for _, l := range loans {
 		l.through = c.through

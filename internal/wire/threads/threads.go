@@ -43,6 +43,14 @@ func Govern(ctx context.Context, most int) {
 // It may wait for a garbage collection to end.
 func Widen() { adjust((*governor).widen) }
 
+// WidenFor is Widen if so many bytes, about to be sent to a client, are likely to be the first of many.
+func WidenFor(bytes int) {
+	const manyBytes = 256 << 10
+	if bytes >= manyBytes {
+		Widen()
+	}
+}
+
 // Most returns how many threads the process has at its widest.
 func Most() int {
 	process.Lock()
