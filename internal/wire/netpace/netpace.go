@@ -49,22 +49,14 @@ type Pacer struct {
 }
 
 // New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
-// Within a machine there is no queue to keep short, so it stops the system's own pacing there too.
 func New(socket net.Conn, priority Priority) *Pacer {
 	tcp, ok := socket.(*net.TCPConn)
-	if !ok {
+	if !ok || priority == Urgent || !Remote(socket) {
 		return nil
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil // it is closed
-	}
-	if !Remote(socket) {
-		stopPacing(raw)
-		return nil
-	}
-	if priority == Urgent {
-		return nil
 	}
 	return &Pacer{socket: raw, priority: priority}
 }

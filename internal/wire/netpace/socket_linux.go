@@ -22,12 +22,6 @@ func inspect(socket syscall.RawConn) (sample, error) {
 	}, nil
 }
 
-// stopPacing chooses the one congestion control that every kernel allows. Where the default is BBR, a large write
-// would else leave in pieces, each with a timer and a wake-up of the reader. A failure costs only that.
-func stopPacing(socket syscall.RawConn) {
-	_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") })
-}
-
 func limitRate(socket syscall.RawConn, bytesPerSecond float64) (err error) {
 	limit := uint64(math.MaxUint64)
 	if bytesPerSecond < unlimited {

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"example.com/keyspace.git/internal/wire/netpace"
 	"example.com/keyspace.git/internal/wire/quick"
 	"example.com/keyspace.git/internal/wire/tlsio"
 )
@@ -62,7 +61,6 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 	if err != nil {
 		return nil, err
 	}
-	pacer := netpace.New(socket, netpace.Urgent)
 	if q := quick.New(socket); q != nil {
 		socket = q
 	}
@@ -76,7 +74,6 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 		scheme, conn = "https", tlsio.Client(socket, config)
 	}
 	c := newConn(conn, socket, scheme, address)
-	c.t.pacer = pacer
 	c.t.mu.Lock()
 	c.t.outLocked().add([]byte(http2.ClientPreface))
 	c.t.greetLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
