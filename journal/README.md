@@ -110,6 +110,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [lean-snapshots](lean-snapshots.md): Snapshots leave history out.
 - [taking-work-off-the-apply-loop](taking-work-off-the-apply-loop.md): The apply loop does only what must be serial.
 - [waiting-less-for-memory](waiting-less-for-memory.md): Apply waits less for memory.
+- [what-a-router-spends](what-a-router-spends.md): Routers answer in batches and prefetch, and what remains is packing, sockets and the cipher.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 
 ## Scale
