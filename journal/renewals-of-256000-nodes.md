@@ -47,6 +47,7 @@ We then added 35 ms to every sync of a real lease shard, under 6,000 renewals a 
 
 It has a price in the model. Flooded on a disk of 10 ms, the shard stores 90 to 96% of its capacity where it stored 29 to 89%, but a write takes 62 to 70 ms, not 25 to 58.
 
-## Left
+The first version went by the leader's disk alone. With 45 ms added to both followers' syncs, it still reached a p99 of 3 s and refused 767 renewals. A leader does not know its followers' syncs,
+so it now counts any wait for them of 20 ms or more. The p99 was then 144 to 189 ms for three seconds, and 88 to 94 ms afterwards, with none refused.
 
-If the leader's disk is quick and both followers' are slow, the slowest stage is another, and the old limit holds.
+A want of CPU fares no worse. With the store and a generator at `--scale 0.4` all on two cores, the renewals' p99 went from 215 to 190 ms in `costly-swaps`, and from 107 to 102 ms in `lease-flood`.
