@@ -27,11 +27,13 @@ func (s *shard) getTogether(keys ...string) (responses []string) {
 	}
 	for _, key := range keys {
 		response, code := etcdwire.AppendGetResponse(nil, &answers, []byte(key), nil)
-		if code == shardapi.Underpriced {
+		switch code {
+		case shardapi.OK:
+		case shardapi.Underpriced:
 			response = []byte(passed)
-		} else if code == shardapi.ResponseTooLarge {
+		case shardapi.ResponseTooLarge:
 			response = []byte(tooLarge)
-		} else if code != shardapi.OK {
+		default:
 			s.Fatalf("%q got code %d", key, code)
 		}
 		responses = append(responses, string(response))
