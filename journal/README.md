@@ -54,6 +54,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [fair-queuing-and-shedding](fair-queuing-and-shedding.md): Routers queue fairly, and refuse the flows that ask for most.
 - [the-leaders-window](the-leaders-window.md): A window bounded what a leader held. **Replaced** by [credit](credit.md).
 - [credit](credit.md): A leader gives routers credit for what it delivers.
+- [credit-near-capacity](credit-near-capacity.md): A bulk shard has twice the credit until its routers refuse most writes.
 - [refusing-without-the-lock](refusing-without-the-lock.md): A refusal does not take the queue's lock.
 - [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
 - [refusing-a-flood-of-updates](refusing-a-flood-of-updates.md): A flood is refused at its gets, and thinned while a router reads it late.
