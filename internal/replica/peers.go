@@ -65,10 +65,13 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 
 // pace has a connection give way according to what it carries.
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
-	switch {
+	switch policy := c.self.Shard.Class.Policy(); {
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare)
-	case purpose != link.Writes && !c.self.Shard.Class.Policy().Protected:
+	case purpose == link.Writes || policy.Protected:
+	case policy.Floods:
+		conn.Pace(netpace.Flood)
+	default:
 		conn.Pace(netpace.Steady)
 	}
 }

@@ -39,6 +39,18 @@ func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 	r.peers[via].conn.Send(frameRelay, m.Append)
 }
 
+// linkTaken reports whether the log leaves no room on this machine's link for a feed.
+// If only some peers' ways are full, the fault is at their ends.
+func (r *relayer) linkTaken() bool {
+	held, free := false, false
+	for _, p := range r.peers {
+		if p.conn != nil {
+			held, free = held || p.conn.HeldBack(), free || !p.conn.HeldBack()
+		}
+	}
+	return r.now() < r.until || held && !free
+}
+
 // A relayJob is a leader's stripped append, and the last of its entries: those that are not in the log yet.
 type relayJob struct {
 	consensus.Message

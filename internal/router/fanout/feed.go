@@ -124,6 +124,9 @@ func (h *Hub) poll(ctx context.Context) bool {
 		announceFed(fed)
 		return false
 	}
+	if h.feedIsLateLocked() {
+		read.MinRevision = h.head + 1 // a follower that lags may still be far ahead of the feed
+	}
 	f := &h.feed
 	p := &poll{cover: f.cover, prevKV: f.prevInterests > 0, cancel: cancel}
 	p.waits = len(h.unfed) == 0 && !f.hurried

@@ -106,6 +106,9 @@ func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
 // Pace has this end keep out of the way of critical traffic, as far as its priority says.
 func (c *Conn) Pace(p netpace.Priority) { c.pacer.Store(netpace.New(c.socket, p)) }
 
+// HeldBack reports whether the way to the peer has lately been too full for what this end sends.
+func (c *Conn) HeldBack() bool { return c.pacer.Load().HeldBack() }
+
 // Send queues a frame and has it written at once. Payload appends the frame's
 // payload to its argument. On a closed connection the frame is dropped.
 func (c *Conn) Send(kind Kind, payload func([]byte) []byte) {

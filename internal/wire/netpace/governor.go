@@ -14,8 +14,8 @@ const (
 
 	// No cut goes below a floor. A Spare socket's rises by modestRoom times its modest traffic of
 	// the last modestSteps, up to a Steady one's. The surplus lets that traffic grow and catch up.
-	spareFloor, steadyFloor = 2e6, 16e6
-	modestRoom, modestSteps = 1.5, 10
+	spareFloor, floodFloor, steadyFloor = 2e6, 3e6, 16e6
+	modestRoom, modestSteps             = 1.5, 10
 
 	// A queue counts once it has stood for this many steps. A stall of either machine is shorter.
 	standingSteps = 3
@@ -45,6 +45,9 @@ const (
 	// A queue that remains after this many steps at the lowest rate is caused by other traffic, and is then ignored.
 	foreignSteps = 50
 
+	// A socket that has had bytes waiting in backlogSteps in a row counts as held back for heldSteps more.
+	backlogSteps, heldSteps = 5, 100
+
 	// A socket that stays this slow and unlimited is left unwatched.
 	restRate  = 1e6
 	restSteps = 5
@@ -52,10 +55,10 @@ const (
 
 // A sample is what TCP knows of a socket.
 type sample struct {
-	acknowledged           uint64 // bytes, ever
-	inFlight, segmentBytes float64
-	roundTrip, shortest    time.Duration
-	stale                  bool // nothing was acknowledged since the last, so roundTrip is old
+	acknowledged                   uint64 // bytes, ever
+	unsent, inFlight, segmentBytes float64
+	roundTrip, shortest            time.Duration
+	stale                          bool // nothing was acknowledged since the last, so roundTrip is old
 }
 
 // A governor chooses the limit for a socket.
@@ -71,15 +74,19 @@ type governor struct {
 	foreign      time.Duration                // queue that is there whatever we do
 
 	// Counts of steps.
-	sinceCut, calm, floored, slow int
+	sinceCut, calm, floored, slow, backlogged, held int
 }
 
-// newGovernor has a Spare socket give way before a Steady one, and further.
+// newGovernor has each priority give way before the next higher one, and further.
 func newGovernor(p Priority) governor {
-	if p == Spare {
+	switch p {
+	case Spare:
 		return governor{tolerated: 2 * time.Millisecond, leastFloor: spareFloor, limit: unlimited}
+	case Flood:
+		return governor{tolerated: 3 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
+	default:
+		return governor{tolerated: 8 * time.Millisecond, leastFloor: steadyFloor, limit: unlimited}
 	}
-	return governor{tolerated: 5 * time.Millisecond, leastFloor: steadyFloor, limit: unlimited}
 }
 
 // step takes a sample and the rates since the one before, and reports whether the limit has changed.
@@ -90,6 +97,7 @@ func (g *governor) step(s sample, rate, modestRate float64) (changed bool) {
 	g.floor = min(g.leastFloor+modestRoom*g.modest, steadyFloor)
 	g.limit = max(g.limit, g.floor)
 	g.sinceCut++
+	g.noteBacklog(s)
 	if !s.stale {
 		queue := g.queueIn(s)
 		g.foreign = min(g.foreign, queue)
@@ -147,4 +155,15 @@ func (g *governor) giveWay(queue, roundTrip time.Duration) {
 	g.limit, g.sinceCut = max(min(g.limit, burstiness*g.rate)*cut, g.floor), 0
 }
 
-func (g *governor) busy() bool { return g.slow < restSteps }
+func (g *governor) noteBacklog(s sample) {
+	if g.backlogged++; s.unsent == 0 {
+		g.backlogged = 0
+	}
+	if g.held = max(g.held-1, 0); g.backlogged >= backlogSteps {
+		g.held = heldSteps
+	}
+}
+
+func (g *governor) heldBack() bool { return g.held > 0 }
+
+func (g *governor) busy() bool { return g.slow < restSteps || g.heldBack() }

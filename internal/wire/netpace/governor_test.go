@@ -219,3 +219,19 @@ func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
 		t.Errorf("it rests at a limit of %.0f", g.limit)
 	}
 }
+
+// With equal shares, the Steady socket would get half of what it needs.
+func TestAFloodTakesWhatSteadyTrafficLeaves(t *testing.T) {
+	flood := flow{priority: Flood}
+	queue, rates := gigabit.run(true, flow{priority: Steady, demand: 70e6}, flood, flood, flood)
+	if t.Logf("queue p99 %v, rates %.0f", queue, rates); rates[0] < 69.9e6 || sum(rates) < 0.85*gigabit.capacity || queue > 8*ms {
+		t.Fail()
+	}
+}
+
+func TestSpareGivesWayToAFlood(t *testing.T) {
+	spare := flow{priority: Spare}
+	if _, rates := gigabit.run(true, flow{priority: Flood, demand: 60e6}, spare, spare, spare); rates[0] < 59e6 {
+		t.Errorf("the rates are %.0f", rates)
+	}
+}

@@ -19,7 +19,7 @@ import (
 	"time"
 )
 
-// A Priority says when a socket gives way. It goes by what the socket carries, and not by whose that is.
+// A Priority says when a socket gives way. It goes first by what the socket carries, and only then by whose that is.
 type Priority uint8
 
 // The priorities.
@@ -28,6 +28,8 @@ const (
 	Urgent Priority = iota
 	// Steady traffic grows only with the writes that are stored, so nothing is gained by holding it up for long: logs and live feeds.
 	Steady
+	// Flood traffic is a bulk shard's Steady traffic. No link may be enough for it, and holding it up has routers refuse the excess.
+	Flood
 	// Spare traffic would take any room there is: snapshots, lists, catching up, and all that clients can ask a router for.
 	Spare
 )
@@ -46,6 +48,7 @@ type Pacer struct {
 	unwatched atomic.Int64
 	modest    atomic.Int64 // bytes since the last step
 	burst     atomic.Int64
+	heldBack  atomic.Bool
 }
 
 // New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
@@ -99,6 +102,9 @@ func (p *Pacer) Burst(bytes int) int {
 	return min(bytes, cmp.Or(int(p.burst.Load()), bytes))
 }
 
+// HeldBack reports whether the socket has been unable to keep up in the last second.
+func (p *Pacer) HeldBack() bool { return p != nil && p.heldBack.Load() }
+
 // watch returns once the socket is quiet and no longer held back.
 func (p *Pacer) watch() error {
 	ticker := time.NewTicker(stepEvery)
@@ -119,6 +125,7 @@ func (p *Pacer) watch() error {
 			p.burst.Store(int64(g.limit * burstTime.Seconds()))
 			err = limitRate(p.socket, g.limit)
 		}
+		p.heldBack.Store(g.heldBack())
 		last, lastAt = s, now
 	}
 	return err

@@ -18,7 +18,7 @@ func inspect(socket syscall.RawConn) (sample, error) {
 	}
 	return sample{
 		acknowledged: info.Bytes_acked, inFlight: float64(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)), segmentBytes: float64(info.Snd_mss),
-		roundTrip: time.Duration(info.Rtt) * time.Microsecond, shortest: time.Duration(info.Min_rtt) * time.Microsecond,
+		unsent: float64(info.Notsent_bytes), roundTrip: time.Duration(info.Rtt) * time.Microsecond, shortest: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, nil
 }
 

@@ -69,3 +69,20 @@ func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
 		t.Errorf("the kernel said %+v, %v", s, err)
 	}
 }
+
+func TestASocketIsHeldBackOnlyWhileItsPeerLags(t *testing.T) {
+	pacer, server, client := connect(t, Steady, "127.0.0.2")
+	await := func(want bool) {
+		for deadline := time.Now().Add(time.Minute); pacer.HeldBack() != want; time.Sleep(stepEvery) {
+			if time.Now().After(deadline) {
+				t.Fatalf("HeldBack never reported %v", want)
+			}
+		}
+	}
+	const size = 16 << 20
+	pacer.Count(size)
+	go func() { _, _ = server.Write(make([]byte, size)) }()
+	await(true)
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	await(false)
+}

@@ -182,7 +182,7 @@ type Beacon struct {
 	Serving            bool          // it leads in Term, and takes writes and linearizable reads
 	Readable           bool          // it takes other reads
 	Healthy            bool          // it is applying new entries, which get revisions if it leads a stripe
-	Relays             bool          // it is passing the log on to another follower, so its link has little room
+	LinkTaken          bool          // by the log, which it relays, or which it leads and cannot send fast enough
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
@@ -202,7 +202,7 @@ func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendBool(b, n.Stalled)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, uint64(n.Dictionary)), n.Dictionaries), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
-	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.LinkTaken)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
 	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
 }
@@ -214,7 +214,7 @@ func ParseBeacon(b []byte) (Beacon, error) {
 		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(),
 		Dictionary: packing.ID(r.Uint()), Dictionaries: r.Uint(), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
-		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),
+		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), LinkTaken: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
 	}

@@ -21,6 +21,8 @@ const (
 	moveChances = 2
 	// A replica that has failed the feed is passed over for shunFor.
 	shunFor = 2 * time.Second
+	// A feed that has lost ground in so many polls in a row is on a full link.
+	losingPolls = 2
 	// Changes reach a follower later than the leader, so its machine counts as this much busier, in bytes a second.
 	followerHandicap = 4 << 20
 	// A machine that is meant to lead a bulk shard counts as this much busier, since a flood comes faster than feeds move.
@@ -31,10 +33,10 @@ const (
 type rank int
 
 const (
-	sound    rank = iota
-	busy          // it leads a bulk shard on another machine, or its feed was late
-	relaying      // it sends the log too, and the follower that it sends it to would fall behind
-	behind        // it could not reach a revision that the leader had
+	sound  rank = iota
+	busy        // it leads a bulk shard on another machine, or its feed was late
+	taken       // the log needs its link, and followers would fall behind
+	behind      // it could not reach a revision that the leader had
 )
 
 // An offer is a replica that can send changes.
@@ -42,16 +44,20 @@ type offer struct {
 	from          *replica
 	leads, nearby bool // nearby is on the router's own machine
 	leadsFlood    bool // it leads a bulk shard
-	relays        bool
+	linkTaken     bool
 	sentPerSecond int64 // by its machine, with any floodHandicap
 }
 
 // A feeder chooses the replica that a router reads changes from.
 type feeder struct {
-	mu      sync.Mutex
-	current *replica
-	movedAt time.Duration
-	lapses  map[*replica]lapse
+	mu         sync.Mutex
+	current    *replica
+	movedAt    time.Duration
+	lapses     map[*replica]lapse
+	lastBehind *replica
+
+	unsent int64 // the revisions that its replica had, and had not sent, when the last poll ended
+	losing int   // polls in a row after which those were more
 
 	// What the feed itself adds to its machine's load.
 	bytesPerSecond, receivedBytes int64
@@ -95,7 +101,7 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		}
 		offers = append(offers, offer{
 			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
-			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, relays: o.contact.beacon.Relays, sentPerSecond: sent,
+			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, linkTaken: o.contact.beacon.LinkTaken, sentPerSecond: sent,
 		})
 	}
 	return offers
@@ -112,6 +118,9 @@ func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, ch
 	if elapsed := now - f.measuredAt; elapsed >= moveAfter/4 {
 		f.bytesPerSecond = int64(float64(max(0, receivedBytes-f.receivedBytes)) / elapsed.Seconds())
 		f.receivedBytes, f.measuredAt = receivedBytes, now
+	}
+	if f.losing >= losingPolls && chance {
+		f.leaveFullLinkLocked(offers, now)
 	}
 	stays := !chance || now-f.movedAt < moveAfter
 	best := f.bestLocked(offers, now, func(o offer) (load int64) {
@@ -130,9 +139,32 @@ func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, ch
 		return load
 	})
 	if best != f.current {
-		f.current, f.movedAt = best, now
+		f.current, f.movedAt, f.losing = best, now, 0
 	}
 	return best
+}
+
+// leaveFullLinkLocked sends the feed to another follower, however busy that looks: what fills its link may be a flood,
+// which gives way. A leader's own log does not. A flood's feed stays, since nothing would give way to it.
+func (f *feeder) leaveFullLinkLocked(offers []offer, now time.Duration) {
+	if slices.ContainsFunc(offers, func(o offer) bool { return o.leadsFlood || o.nearby && o.from == f.current }) {
+		return
+	}
+	for _, o := range offers {
+		if failed := f.lapses[o.from]; failed.rank > busy && now < failed.until {
+			continue
+		}
+		if delete(f.lapses, o.from); o.leads || o.from == f.current {
+			f.shunLocked(o.from, busy, now)
+		}
+	}
+}
+
+func (f *feeder) shunLocked(r *replica, as rank, now time.Duration) {
+	if f.lapses == nil {
+		f.lapses = map[*replica]lapse{}
+	}
+	f.lapses[r] = lapse{as, now + shunFor}
 }
 
 // idlest chooses the replica for a catch-up read. It avoids the leader, whose cores the writes need, unless its link has far more room.
@@ -153,14 +185,19 @@ func (f *feeder) idlest(offers []offer, now time.Duration) *replica {
 
 // bestLocked goes by rank, then prefers this machine, where a read crosses no link, and then goes by load.
 func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) int64) *replica {
+	// Where the leader's link is why followers are behind, a feed on it would keep them so. They are then tried in turn.
+	excused := slices.ContainsFunc(offers, func(o offer) bool { return o.leads && o.linkTaken })
 	order := func(o offer) (order int) {
 		r := sound
-		if o.leadsFlood && !o.nearby {
+		if o.linkTaken && !o.nearby {
+			r = taken
+		} else if o.leadsFlood && !o.nearby {
 			r = busy
-		} else if o.relays && !o.nearby {
-			r = relaying
 		}
 		if failed := f.lapses[o.from]; now < failed.until {
+			if excused && o.from != f.lastBehind {
+				failed.rank = busy
+			}
 			r = max(r, failed.rank)
 		}
 		if order = 2 * int(r); !o.nearby {
@@ -174,18 +211,27 @@ func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) 
 }
 
 // judge lowers a replica's rank for a while if its reply shows that it is behind or late. It is late if it
-// has not reached earlierRevision, which the leader announced in its last beacon but one.
+// has not reached earlierRevision, which the leader announced in its last beacon but one, and has sent all that it has.
 func (f *feeder) judge(from *replica, reply shardapi.Reply, earlierRevision int64, now time.Duration) {
-	failed := lapse{busy, now + shunFor}
-	if reply.Code == shardapi.Resend {
-		failed.rank = behind
-	} else if reply.Code != shardapi.OK || reply.Revision >= earlierRevision {
-		return
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.lapses == nil {
-		f.lapses = map[*replica]lapse{}
+	switch {
+	case reply.Code == shardapi.Resend:
+		f.shunLocked(from, behind, now)
+		f.lastBehind = from
+	case reply.Code == shardapi.OK:
+		if changes, err := shardapi.ParseChanges(reply.Body); err == nil {
+			f.noteUnsentLocked(reply.Revision - changes.Through)
+		}
+		if reply.Revision < earlierRevision && f.unsent == 0 {
+			f.shunLocked(from, busy, now)
+		}
 	}
-	f.lapses[from] = failed
+}
+
+func (f *feeder) noteUnsentLocked(revisions int64) {
+	if f.losing++; revisions <= f.unsent {
+		f.losing = 0
+	}
+	f.unsent = revisions
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -23,7 +24,7 @@ func TestTheFeedersChoice(t *testing.T) {
 		"the leader while links are idle":                        {func([]offer) {}, 1},
 		"the idlest machine":                                     {func(o []offer) { o[0].sentPerSecond, o[1].sentPerSecond = 60e6, 30e6 }, 3},
 		"not a flood's leader, even before the flood":            {func(o []offer) { o[0].leadsFlood, o[1].sentPerSecond, o[2].sentPerSecond = true, 30e6, 60e6 }, 2},
-		"not a follower that relays, even before its load shows": {func(o []offer) { o[0].leadsFlood, o[1].relays, o[2].sentPerSecond = true, true, 60e6 }, 3},
+		"not a follower that relays, even before its load shows": {func(o []offer) { o[0].leadsFlood, o[1].linkTaken, o[2].sentPerSecond = true, true, 60e6 }, 3},
 		"its own machine, however busy":                          {func(o []offer) { o[2].nearby, o[2].leadsFlood, o[2].sentPerSecond = true, true, 100e6 }, 3},
 		"the leader if all are on its machine": {func(o []offer) {
 			for i := range o {
@@ -100,6 +101,58 @@ func TestFeedsSpreadOverMachinesAndSettle(t *testing.T) {
 			if load > others[i] && load-load/8 > slices.Min(last[:])+largest+followerHandicap {
 				t.Errorf("seed %d: the machines send %v, of which %v is not feeds", seed, last, others)
 			}
+		}
+	}
+}
+
+func TestAFeedThatLosesGroundMovesToTheOtherFollower(t *testing.T) {
+	for name, c := range map[string]struct {
+		unsent []int64
+		flood  bool
+		want   uint64
+	}{
+		"it keeps up":          {[]int64{0, 0, 0}, false, 2},
+		"it is late once":      {[]int64{0, 500, 0, 500}, false, 2},
+		"it catches up":        {[]int64{900, 600, 300}, false, 2},
+		"it loses ground":      {[]int64{300, 600}, false, 3},
+		"and loses more there": {[]int64{300, 600, 700, 800}, false, 2},
+		"it is a flood's":      {[]int64{300, 600}, true, 2},
+	} {
+		offers, f, now := threeOffers(), new(feeder), time.Duration(0)
+		offers[0].leadsFlood, offers[0].sentPerSecond, offers[2].sentPerSecond = c.flood, 80e6, 119e6
+		for _, unsent := range c.unsent {
+			now += feedStep
+			f.judge(f.pick(offers, 0, now, true), shardapi.Reply{Revision: 1000, Body: codec.AppendInt(codec.AppendInt(nil, 1000-unsent), 0)}, 0, now)
+		}
+		if got := f.pick(offers, 0, now, true).id; got != c.want {
+			t.Errorf("%s: it picks replica %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAFeedKeepsOffALeaderWhoseLinkHoldsTheFollowersBack(t *testing.T) {
+	offers, f, now := threeOffers(), new(feeder), time.Duration(0)
+	offers[0].linkTaken = true
+	for i, want := range []uint64{2, 3, 2, 3} {
+		now += feedStep
+		got := f.pick(offers, 0, now, false)
+		if got.id != want {
+			t.Fatalf("at step %d it picks replica %d", i, got.id)
+		}
+		f.judge(got, shardapi.Reply{Code: shardapi.Resend}, 0, now)
+	}
+	if got := f.pick([]offer{offers[0], offers[2]}, 0, now, false).id; got != 1 {
+		t.Errorf("with no other follower it picks replica %d", got)
+	}
+}
+
+func TestALateFeedStaysWithAFollowerThatIsAheadOfIt(t *testing.T) {
+	for through, want := range map[int64]uint64{500: 2, 1000: 3} {
+		offers, f := threeOffers(), new(feeder)
+		offers[0].leadsFlood = true
+		f.judge(f.pick(offers, 0, 0, false), shardapi.Reply{Revision: 1000, Body: shardapi.Changes{Through: through}.Append(nil)}, 1100, 0)
+		if got := f.pick(offers, 0, feedStep, false).id; got != want {
+			t.Errorf("after a page through %d it picks replica %d", through, got)
 		}
 	}
 }
