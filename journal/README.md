@@ -72,6 +72,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [telling-a-full-disk-from-a-stall](telling-a-full-disk-from-a-stall.md): Trials told a disk's limit from a stall. **Replaced** by [one-bucket-for-the-disk](one-bucket-for-the-disk.md).
 - [one-bucket-for-the-disk](one-bucket-for-the-disk.md): One token bucket and one estimator pace a disk.
 - [keeping-the-network-queue-short](keeping-the-network-queue-short.md): Busy sockets are paced, to keep the network's queue short.
+- [pods-on-full-links](pods-on-full-links.md): A flood gives way to pods, and feeds keep off a leader whose link is full.
 - [what-each-isolation-mechanism-buys](what-each-isolation-mechanism-buys.md): Each mechanism was taken out, and its loss measured.
 
 ## Replication and failures

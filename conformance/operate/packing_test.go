@@ -63,9 +63,10 @@ func TestPackedValuesSurviveASplitAndARestore(t *testing.T) {
 	expectAll(harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}, default]", Args: []string{"--restore", backup}}))
 }
 
+const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6" // with no repeat in it, so that a compressed file shows it
+
 func TestABackupKeepsNoTextOfDeletedValues(t *testing.T) {
 	t.Parallel()
-	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6" // with no repeat in it, so that a compressed file shows it
 	settings := strings.Repeat("the same line of settings as in every other, ", 20)
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1, history: 2s}]"})
 	client, written := c.Client(""), 0
@@ -98,10 +99,10 @@ func TestABackupKeepsNoTextOfDeletedValues(t *testing.T) {
 	}
 }
 
-func dataFilesWith(t *testing.T, c *harness.Cluster, text string) (found []string) {
+func filesWithSecret(t *testing.T, c *harness.Cluster) (found []string) {
 	check(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
 		if ext := filepath.Ext(path); ext == ".log" || ext == ".snap" {
-			if content, _ := os.ReadFile(path); strings.Contains(string(content), text) { // it may have just been removed
+			if content, _ := os.ReadFile(path); strings.Contains(string(content), secret) { // it may have just been removed
 				found = append(found, path)
 			}
 		}
@@ -112,7 +113,6 @@ func dataFilesWith(t *testing.T, c *harness.Cluster, text string) (found []strin
 
 func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 	t.Parallel()
-	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6"
 	const settings = "a line of settings that every value has, which is long enough to be worth packing, and has no repeat; "
 	for name, shard := range map[string]struct{ config, prefix string }{
 		"whole":   {"shards: [{name: default, history: 1s}]", "/registry/configmaps/"},
@@ -131,7 +131,7 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 				put(t, client, fmt.Sprint(shard.prefix, "gone/", i), settings+"password="+secret)
 				keep()
 			}
-			if len(dataFilesWith(t, c, secret)) < 3 {
+			if len(filesWithSecret(t, c)) < 3 {
 				t.Fatal("the files do not show the text of live values")
 			}
 			_, err := client.Delete(patient(t), shard.prefix+"gone/", clientv3.WithPrefix())
@@ -149,9 +149,9 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 				}
 			}
 			deleted := time.Now()
-			for ; len(dataFilesWith(t, c, secret)) > 0; time.Sleep(250 * time.Millisecond) {
+			for ; len(filesWithSecret(t, c)) > 0; time.Sleep(250 * time.Millisecond) {
 				if time.Since(deleted) > 3*time.Minute {
-					t.Fatalf("the deleted text is still in %v", dataFilesWith(t, c, secret))
+					t.Fatalf("the deleted text is still in %v", filesWithSecret(t, c))
 				}
 				if time.Since(deleted) > 8*time.Second { // any sooner, the learner has samples enough to replace the dictionary by itself
 					keep()
@@ -169,7 +169,6 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 // Either the writes that come while the snapshot is saved, or the follower, would be a reason to keep the old log.
 func TestDeletedTextGoesUnderSteadyWritesWithAFollowerAway(t *testing.T) {
 	t.Parallel()
-	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6"
 	const settings = "a line of settings that every value has, which is long enough to be worth packing, and has no repeat; "
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, history: 1s}]", Args: []string{"--no-restart"}})
 	client := c.Client("")
@@ -189,7 +188,7 @@ func TestDeletedTextGoesUnderSteadyWritesWithAFollowerAway(t *testing.T) {
 	away := replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Role == "follower" })]
 	c.Kill(away.ID)
 	stale := func() []string {
-		return slices.DeleteFunc(dataFilesWith(t, c, secret), func(path string) bool { return strings.HasPrefix(path, away.DataDir) })
+		return slices.DeleteFunc(filesWithSecret(t, c), func(path string) bool { return strings.HasPrefix(path, away.DataDir) })
 	}
 	if len(stale()) < 2 {
 		t.Fatal("the files did not show the text to begin with")

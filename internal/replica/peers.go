@@ -68,9 +68,7 @@ func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 	switch policy := c.self.Shard.Class.Policy(); {
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare)
-	case policy.Protected:
-		conn.Pace(netpace.Urgent)
-	case purpose == link.Writes:
+	case purpose == link.Writes || policy.Protected:
 	case policy.Floods:
 		conn.Pace(netpace.Flood)
 	default:

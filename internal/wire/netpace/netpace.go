@@ -54,18 +54,12 @@ type Pacer struct {
 // New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
 func New(socket net.Conn, priority Priority) *Pacer {
 	tcp, ok := socket.(*net.TCPConn)
-	if !ok || !Remote(socket) {
+	if !ok || priority == Urgent || !Remote(socket) {
 		return nil
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil // it is closed
-	}
-	if priority <= Steady {
-		leaveBBR(raw)
-	}
-	if priority == Urgent {
-		return nil
 	}
 	return &Pacer{socket: raw, priority: priority}
 }

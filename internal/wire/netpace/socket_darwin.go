@@ -8,5 +8,3 @@ import (
 func inspect(syscall.RawConn) (sample, error) { return sample{}, errors.ErrUnsupported }
 
 func limitRate(syscall.RawConn, float64) error { return errors.ErrUnsupported }
-
-func leaveBBR(syscall.RawConn) {}

@@ -32,13 +32,3 @@ func limitRate(socket syscall.RawConn, bytesPerSecond float64) (err error) {
 	})
 	return cmp.Or(closed, err)
 }
-
-// leaveBBR keeps a socket from giving way before its turn. BBR sizes its window by the shortest round trip,
-// so on a quick network a few milliseconds of another's queue starve it. Any process may choose Reno.
-func leaveBBR(socket syscall.RawConn) {
-	_ = socket.Control(func(fd uintptr) { // a failure costs only speed
-		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
-		}
-	})
-}

@@ -70,25 +70,6 @@ func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
 	}
 }
 
-func TestOnlySocketsThatShouldGiveWayFirstKeepBBR(t *testing.T) {
-	algorithm := func(c net.Conn) (name string) {
-		raw, err := c.(*net.TCPConn).SyscallConn()
-		must(t, err)
-		must(t, raw.Control(func(fd uintptr) { name, _ = unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION) }))
-		return name
-	}
-	for priority, keeps := range map[Priority]bool{Urgent: false, Steady: false, Flood: true, Spare: true} {
-		_, server, client := connect(t, priority, "127.0.0.2")
-		want := algorithm(client) // the system's
-		if want == "bbr" && !keeps {
-			want = "reno"
-		}
-		if got := algorithm(server); got != want {
-			t.Errorf("a socket of priority %d uses %s, not %s", priority, got, want)
-		}
-	}
-}
-
 func TestASocketIsHeldBackOnlyWhileItsPeerLags(t *testing.T) {
 	pacer, server, client := connect(t, Steady, "127.0.0.2")
 	await := func(want bool) {

@@ -7,7 +7,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/link"
-	"example.com/keyspace.git/internal/wire/netpace"
 )
 
 // followMembersLocked gives the Client a connection to each of the shard's present members, and to no other. The Client must be awake.
@@ -44,9 +43,6 @@ func (c *Client) connect(r *replica) {
 	c.links.Go(func() {
 		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), c.hello(r, link.Writes), refused, func(conn *link.Conn) {
 			defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
-			if c.options.Shard.Class.Policy().Protected {
-				conn.Pace(netpace.Urgent)
-			}
 			c.listen(r, conn)
 		})
 	})
