@@ -40,18 +40,20 @@ No stage stands out. A get passes between processes about ten times, and on busy
 
 ## Load that we did not tune to
 
-Stock clientv3 with TLS, whose callers wait for their answers, shared four cores with the store. There is one run of 1.5 s for each cell, so only large differences count. None was slower.
+Stock clientv3 with TLS, whose callers wait for their answers, shared four cores with the store. Each cell is the range of three runs of 0.8 s, in turn. The later build has all the work on routers and commits too.
 
-| Callers and connections | 5fccd61: a second; median | With both changes |
+| A second | 5fccd61 | The later build |
 |---|---|---|
-| A lone get | 768; 1.1 ms | 2,249; 0.4 ms |
-| A lone get and swap | 351; 2.4 ms | 734; 1.3 ms |
-| A lone list of 500 keys | 321; 2.8 ms | 506; 1.9 ms |
-| A lone get beside 63 writers | 404; 2.2 ms | 538; 1.7 ms |
-| Get and swap: 16 on 4 | 3,078; 4.9 ms | 5,188; 2.9 ms |
-| 1,024 on 8 | 15,578; 64 ms | 20,121; 48 ms |
-| 1,024 on 256 | 11,628; 85 ms | 17,634; 56 ms |
-| Waves of 2,000, four times a second | 101 ms | 75 ms |
+| A lone get | 830 to 1,910 | 1,240 to 1,690 |
+| A lone put | 880 to 1,330 | 1,060 to 1,290 |
+| A lone get and swap | 360 to 740 | 480 to 590 |
+| A lone list of 500 keys | 280 to 450 | 300 to 340 |
+| A lone get beside 63 writers | 230 to 400 | 250 to 470 |
+| Puts: 1,024 callers on 8 connections | 32,000 to 46,000 | 38,000 to 40,000 |
+| Get and swap: 128 on 8 | 5,800 to 7,900 | 9,500 to 12,600 |
+| Get and swap: 1,024 on 256 | 7,200 to 11,800 | 13,200 to 14,300 |
+
+Only the last two differ by more than the runs do. A first, single run had shown lone callers to be two or three times as quick, which was the machine's noise. In that run, waves of 2,000 gets and swaps had a median of 75 ms, against 101.
 
 In two runs of 24 and 28 s with Events that live 8 s, all of 35,000 a second were stored, at 57 and 60 µs. The first grew slower towards its end, which we took for expiry. The second did not.
 

@@ -65,4 +65,4 @@ The whole rollout, in three runs of 8 s each. The host withheld 0.3 to 2.6 cores
 After a pause the rate was back in the next second. After two of the kills it halved, for two seconds and for the four that were left. Our guess is that the replica which catches up takes the new leader's link,
 three quarters of which the flood needs. Holding that follower back would lengthen the time for which a second failure stops the shard, and we have not tried it.
 
-On a rig of four cores, which could not carry its load, two of seven pauses stopped writes for 2.1 and 2.8 s. In the one whose logs we read, the new leader resigned once and was elected again.
+On a rig of four cores, which could not carry its load, two of six pauses stopped writes for 2.1 and 2.8 s. In the one whose logs we read, the new leader resigned once and was elected again.
