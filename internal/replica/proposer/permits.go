@@ -15,9 +15,11 @@ const (
 	refreshEvery = 20 * time.Millisecond
 	// A holder gets no permit while it has yet to acknowledge so many.
 	mostUnheard = 4
-	// A floor also rules out the other holders' writes of that age. On starved machines those are all that are under way, and a
-	// silence is often the leader's own. So each doubles the wait for the next, up to mostDoublings, and each calmFor without one halves it.
-	mostDoublings, calmFor = 4, 5 * time.Second
+	// A floor also rules out the other holders' writes of that age, which on starved machines are all that are under way.
+	// So each doubles the wait for the next twice, up to mostDoublings, and each calmFor without one halves it.
+	mostDoublings, calmFor = 5, 5 * time.Second
+	// No more of the time between two ticks counts as a holder's silence, since the leader may not have been listening.
+	longestTick = 50 * time.Millisecond
 )
 
 // An Ordering is what the Proposer of an ordering group needs of its replica. Neither function may block.
@@ -35,11 +37,11 @@ type permits struct {
 	holders []*Router
 	reads   []heldRead // oldest first
 
-	waveAt, tickAt time.Duration
-	silences       silences
-	revision       int64          // the highest in a Release
-	void           shardapi.Stamp // no read goes on until the floor is above this
-	committed      shardapi.Stamp // the latest floor that is known to be
+	waveAt, tickAt, tickedAt time.Duration
+	silences                 silences
+	revision                 int64          // the highest in a Release
+	void                     shardapi.Stamp // no read goes on until the floor is above this
+	committed                shardapi.Stamp // the latest floor that is known to be
 }
 
 // silences are those that have lately cost a floor.
@@ -168,6 +170,7 @@ func (k *permits) revoke(r *Router) {
 
 func (p *Proposer) tickPermits(n *consensus.Node, now time.Duration) {
 	k := p.permits
+	k.forgiveOwnStall(now)
 	for ; len(k.reads) > 0; k.reads = slices.Delete(k.reads, 0, 1) {
 		if p.awaitsHolder(k.reads[0], now) {
 			p.sendWave(now)
@@ -177,6 +180,15 @@ func (p *Proposer) tickPermits(n *consensus.Node, now time.Duration) {
 	}
 }
 
+func (k *permits) forgiveOwnStall(now time.Duration) {
+	if stall := now - k.tickedAt - longestTick; stall > 0 {
+		for _, r := range k.holders {
+			r.holding.silentSince = min(r.holding.silentSince+stall, now)
+		}
+	}
+	k.tickedAt = now
+}
+
 // awaitsHolder reports whether a read must go on waiting.
 func (p *Proposer) awaitsHolder(read heldRead, now time.Duration) (awaits bool) {
 	doublings := p.permits.silences.doublings(now)
@@ -184,7 +196,7 @@ func (p *Proposer) awaitsHolder(read heldRead, now time.Duration) (awaits bool) 
 		switch h := &r.holding; {
 		case h.released > read.after:
 		case h.released < h.given && now-h.silentSince >= p.patience(r, doublings):
-			h.wasLate, p.permits.silences = true, silences{min(doublings+1, mostDoublings), now}
+			h.wasLate, p.permits.silences = true, silences{min(doublings+2, mostDoublings), now}
 			p.permits.revoke(r)
 		default:
 			awaits = true

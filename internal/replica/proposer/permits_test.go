@@ -21,12 +21,19 @@ func TestHoldersThatKeepStallingCostFewerAndFewerFloors(t *testing.T) {
 		}
 		return now - began
 	}
-	for _, ms := range []int64{100, 200, 400, 800, 1600, 1600} {
+	for _, ms := range []int64{100, 400, 1600, 3200, 3200} {
 		if took := floorAfter(); took.Milliseconds() != ms {
 			t.Errorf("a floor came after %v, want %d ms", took, ms)
 		}
 	}
 	if now += mostDoublings * calmFor; floorAfter() != 100*time.Millisecond {
 		t.Error("old silences still count")
+	}
+
+	p.Released(node, router, shardapi.Release{Keeps: true}, now)
+	p.ReadAfterWrites(node, 1, now, func(bool) {})
+	floor := p.floor
+	if p.Tick(node, now+time.Minute); p.floor != floor {
+		t.Error("the leader took its own stall for a holder's silence")
 	}
 }
