@@ -12,6 +12,7 @@ type line struct {
 	latency   time.Duration
 	clearAt   time.Duration // when all that has been sent has arrived
 	last      presence.Sighting
+	givenUp   uint64
 	probing   bool
 	listeners []func(open bool)
 }
@@ -45,6 +46,7 @@ func (l *line) Probe() {
 		l.send(func() {
 			listeners := l.listeners
 			l.last, l.probing, l.listeners = l.last.Next(time.Time{}.Add(asked), l.now-asked), false, nil
+			l.last.GivenUp = l.givenUp
 			for _, then := range listeners {
 				then(true)
 			}

@@ -152,7 +152,7 @@ func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done
 		if c.returned || r.stopped || !r.line.network.tied {
 			return false
 		}
-		r.line.send(func() { c.canceled = true })
+		r.line.send(func() { c.canceled, r.line.givenUp = true, r.line.givenUp+1 })
 		c.Done(shardapi.Reply{Code: shardapi.Unknown})
 		return true
 	}
@@ -173,7 +173,7 @@ type caller struct {
 
 func (c *caller) Tie() (tie presence.Tie) {
 	if c.line.network.tied {
-		tie.Line = c.line
+		tie.Line, tie.Counted = c.line, true
 	}
 	return tie
 }

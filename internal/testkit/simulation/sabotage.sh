@@ -50,6 +50,7 @@ without "the floor above abandoned permits" internal/wire/session/openwrites.go 
 without "a new ordering leader's floor" internal/replica/proposer/permits.go 's/p\.raiseFloor(p\.recalls\.issue(now), now)/p.permits.void = -1/'
 without "a read's wait for the holders of permits" internal/replica/proposer/permits.go 's/case h\.released > read\.after:/case true:/'
 without "a router's account of canceled writes" internal/wire/session/openwrites.go 's/heard && !e\.caller\.Canceled()/heard/'
+without "a client's count of canceled calls" internal/wire/session/openwrites.go 's/ && givenUp == o\.givenUp//'
 without "the stripes' memory of floors" internal/replica/state/rejoin.go 's/ Floors: p\.floors,//'
 without "the wait until a stripe has logged the floor" internal/replica/state/order.go 's/floorLogged := .*/floorLogged := true/'
 exit $missed

@@ -23,6 +23,7 @@ type Sighting struct {
 	Asked     time.Time // when the probe left. The client had surely not given up by then
 	At        time.Time // nor by then, to within its usual round trip
 	RoundTrip time.Duration
+	GivenUp   uint64 // how many Counted calls had been canceled when the answer came
 }
 
 // Next returns the Sighting that follows s. An answer can wait in a socket too, so it is allowed only twice the time that the one before took.
@@ -36,12 +37,17 @@ type Tie struct {
 	Line Line
 	// EarliestDeadline is the soonest that the client's own deadline can be, if it has one.
 	EarliestDeadline time.Time
+	// Counted says that the write is canceled only at its deadline, or in a way that Sighting.GivenUp counts.
+	Counted bool
 }
 
 type key struct{}
 
 // With returns a context whose writes have that Tie. The context must end when the client gives up.
-func With(ctx context.Context, tie Tie) context.Context { return context.WithValue(ctx, key{}, tie) }
+func With(ctx context.Context, tie Tie) context.Context {
+	tie.Counted = false // a context that is derived from it may end at any time
+	return context.WithValue(ctx, key{}, tie)
+}
 
 // Detach returns a context for writes that must go on when the client has given up, such as a clean-up.
 func Detach(ctx context.Context) context.Context { return With(context.WithoutCancel(ctx), Tie{}) }

@@ -22,11 +22,19 @@ type pings struct {
 
 	sent     uint32
 	pingedAt time.Time
+	givenUp  uint64
 	waiting  []func(open bool)
 }
 
 // Tie returns what the call's writes must carry.
 func (r *request) Tie() presence.Tie { return r.tie }
+
+// Tie is Counted, unless the call is a step of another.
+func (c *Call) Tie() presence.Tie {
+	tie := c.tie
+	tie.Counted = c.origin == nil && tie.Line != nil
+	return tie
+}
 
 // Seen returns what the last acknowledged ping showed.
 func (c *serverConn) Seen() (s presence.Sighting) {
@@ -87,7 +95,9 @@ func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	if !p.pinging.Load() || payload != uint64(p.sent) {
 		return false
 	}
-	p.last.Store(new(c.Seen().Next(p.pingedAt, c.t.in.now.Sub(p.pingedAt))))
+	seen := c.Seen().Next(p.pingedAt, c.t.in.now.Sub(p.pingedAt))
+	seen.GivenUp = p.givenUp
+	p.last.Store(&seen)
 	p.pinging.Store(false)
 	p.wakeLocked(true)
 	return true

@@ -59,6 +59,9 @@ func TestWhoeverAwaitsAClientLearnsThatItGaveUp(t *testing.T) {
 		if await(t, seen); !call.Canceled() {
 			t.Errorf("after a %s the call is still wanted", how)
 		}
+		if tie := call.Tie(); how == "reset" && (!tie.Counted || tie.Line.Seen().GivenUp != 1) {
+			t.Errorf("the answer after a reset shows %+v", tie.Line.Seen())
+		}
 		call.Reply()
 	}
 }

@@ -33,6 +33,11 @@ type owner struct {
 	client
 	entries []*entry
 	cleared shardapi.Permit // the latest whose reads need not wait for them
+
+	// None of them is canceled before soundUntil, while the client's count of calls given up stays at givenUp.
+	// That saves looking at each write for each permit.
+	soundUntil time.Duration
+	givenUp    uint64
 }
 
 // An entry is one open write.
@@ -42,6 +47,8 @@ type entry struct {
 	owner   *owner // nil until it is entered
 	index   int    // in owner.entries
 	missed  bool
+	// uncountedAt is from when it may be canceled without presence.Sighting.GivenUp showing that.
+	uncountedAt time.Duration
 }
 
 type attempt struct {
@@ -82,9 +89,21 @@ func (ws *openWrites) enter(write *Write) *owner {
 		o = &owner{client: client{line: line}}
 		ws.byLine[line], ws.owners = o, append(ws.owners, o)
 	}
-	*e = entry{caller: write.Caller, owner: o, index: len(o.entries)}
+	*e = entry{caller: write.Caller, owner: o, index: len(o.entries), uncountedAt: ws.uncountedAt(write)}
+	o.soundUntil = min(o.soundUntil, e.uncountedAt)
 	o.entries, o.unsent, ws.count = append(o.entries, e), o.unsent+1, ws.count+1
 	return o
+}
+
+func (ws *openWrites) uncountedAt(write *Write) time.Duration {
+	switch {
+	case !write.progress.tie.Counted:
+		return 0
+	case write.Deadline.IsZero():
+		return math.MaxInt64
+	default:
+		return write.Deadline.Sub(ws.epoch)
+	}
 }
 
 // end takes out a write that has ended. If its outcome is unknown, answerable says whether its only attempt may yet be answered.
@@ -142,16 +161,37 @@ func (ws *openWrites) accountedFor(p heardPermit, now time.Duration) bool {
 
 func (ws *openWrites) holdsUp(o *owner, p heardPermit, now time.Duration) bool {
 	heard := ws.askedAt(&o.client) >= p.heardAt // must come before the calls of Canceled: see Line.Seen
-	for _, e := range o.entries {
-		switch {
-		case !e.permit.VoidAt(p.Permit) || heard && !e.caller.Canceled():
-		case !e.hopeless(now):
-			return true
-		default:
-			ws.abandon(e.attempt)
+	if !heard || o.anyCanceled(now) {
+		for _, e := range o.entries {
+			switch {
+			case !e.permit.VoidAt(p.Permit) || heard && !e.caller.Canceled():
+			case !e.hopeless(now):
+				return true
+			default:
+				ws.abandon(e.attempt)
+			}
 		}
 	}
 	o.cleared = p.Permit
+	return false
+}
+
+// anyCanceled may miss a write that was canceled when it was entered, since that one has no attempt.
+func (o *owner) anyCanceled(now time.Duration) bool {
+	var givenUp uint64
+	if o.line != nil {
+		givenUp = o.line.Seen().GivenUp
+	}
+	if now < o.soundUntil && givenUp == o.givenUp {
+		return false
+	}
+	o.givenUp, o.soundUntil = givenUp, math.MaxInt64
+	for _, e := range o.entries {
+		if o.soundUntil = min(o.soundUntil, e.uncountedAt); e.caller.Canceled() {
+			o.soundUntil = 0
+			return true
+		}
+	}
 	return false
 }
 
