@@ -77,6 +77,7 @@ func (c *core) beginOrdering() {
 	if len(c.self.Shard.Stripes) == 0 {
 		return
 	}
+	c.proposer.GatherReports(len(c.self.Shard.Stripes))
 	tick := func() { c.drive(func(n *consensus.Node) { c.proposer.Tick(n, c.now()) }) }
 	c.proposer.Order(proposer.Ordering{
 		State: func() (uint64, int64) {

@@ -16,23 +16,18 @@ import (
 // A linearizable read takes its revision from the ordering group, which settles the timed-out writes of all stripes (see shardapi.Permit).
 // A stripe need then only have reached its own last change.
 //
-// Reads share that question, in rounds. Each round has the router ping its clients and look at every write that is open,
-// so rounds begin gapForEachWrite apart for each of those, up to the time for which the shard's class gathers. A round
-// also asks each stripe once, so a flood's class allows that time for every stripesToAGap stripes.
+// Reads share that question, in rounds. Each round has the router ping the clients that are writing, and asks each stripe once.
+// So rounds begin gapEach apart for each open write and each stripe, up to the time for which the ordering group gathers.
 const (
-	gapForEachWrite           = 125 * time.Microsecond
-	stripesToAGap, longestGap = 8, 20 * time.Millisecond
-	mostSettling              = 8
+	gapEach      = 5 * time.Microsecond
+	mostSettling = 8
 )
 
 // roundGap returns how far apart a router's rounds must begin.
 func roundGap(docket *session.Docket, shard *topology.Shard) func() time.Duration {
-	policy := shard.Class.Policy()
-	most := policy.GatherFor
-	if policy.Floods {
-		most = max(most, min(most*time.Duration(len(shard.Stripes))/stripesToAGap, longestGap))
-	}
-	return func() time.Duration { return min(time.Duration(1+docket.Open())*gapForEachWrite, most) }
+	stripes := len(shard.Stripes)
+	most := shard.Class.Policy().GatherAcross(stripes)
+	return func() time.Duration { return min(time.Duration(stripes*(1+docket.Open()))*gapEach, most) }
 }
 
 // A settlement is the frontier at a linearizable read, if code is OK.
