@@ -35,8 +35,15 @@ As first built, a router that was silent for 100 ms cost a floor. On starved cor
 With 24 stripes on three cores the ordering leader raised 15 floors in 9 s, mostly for both routers at one instant: the silence was its own.
 Writes took longer than the time between floors, so nearly all were skipped and sent again until they timed out. A separate test with three stripes and eight spinning processes stored nothing for 5 to 12 s at a stretch.
 
-Now each such floor doubles the wait for the next, up to 1.6 s, and each 5 s without one halves it. That alone took the 24 stripes from 2,800 events/s to 8,200 and 8,600.
-In two runs of the other test, on four cores where it had had three, no write timed out. A critical shard keeps its 100 ms, since its reads matter more.
+| Change | Result |
+|---|---|
+| Each such floor doubles the wait for the next, and each 5 s without one halves it | The 24 stripes went from 2,800 events/s to 8,200 and 8,600. The other test still had a gap of 5.2 s and 54 timeouts |
+| It quadruples the wait, up to 3.2 s, and the leader's own stalls do not count | That test, twice: a gap of 1.5 s and one timeout, then none. Before permits it had 1.4 to 3.9 s, and up to six |
+
+The price is that a router which dies just after others have stalled holds gets for that long.
+
+Critical shards were at first left at 100 ms. Two of their fault tests then had writes refused or timed out, when eight clusters and the simulation shared four cores. Neither gave a wrong answer.
+Skipped writes are the likely cause, so these shards now wait too. It is not proven: beside six spinning processes, the one test that was tried passed with and without the change.
 
 ## A writer without permits
 

@@ -189,13 +189,13 @@ func (k *permits) forgiveOwnStall(now time.Duration) {
 	k.tickedAt = now
 }
 
-// awaitsHolder reports whether a read must go on waiting.
+// awaitsHolder reports whether a read must go on waiting. A floor costs more than an overtaken write, so a holder has at least twice a recall's time.
 func (p *Proposer) awaitsHolder(read heldRead, now time.Duration) (awaits bool) {
 	doublings := p.permits.silences.doublings(now)
 	for _, r := range slices.Backward(p.permits.holders) {
 		switch h := &r.holding; {
 		case h.released > read.after:
-		case h.released < h.given && now-h.silentSince >= p.patience(r, doublings):
+		case h.released < h.given && now-h.silentSince >= 2*max(p.slack(r), leastSlack<<doublings):
 			h.wasLate, p.permits.silences = true, silences{min(doublings+2, mostDoublings), now}
 			p.permits.revoke(r)
 		default:
@@ -203,14 +203,6 @@ func (p *Proposer) awaitsHolder(read heldRead, now time.Duration) (awaits bool) 
 		}
 	}
 	return awaits
-}
-
-// patience returns how long a holder may be silent. A floor costs more than an overtaken write, so that is at least twice a recall's time.
-func (p *Proposer) patience(r *Router, doublings int) time.Duration {
-	if p.policy.Protected {
-		doublings = 0
-	}
-	return 2 * max(p.slack(r), leastSlack<<doublings)
 }
 
 // sendWave gives the holders a new permit, if one is due.
