@@ -120,6 +120,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [scale-out](scale-out.md): Nothing may grow with the square of the cluster.
 - [stripes](stripes.md): Stripes spread one shard over many Raft groups, in one order.
 - [permits-and-the-floor](permits-and-the-floor.md): A get on stripes asks the ordering group, and still settles every timed-out write.
+- [what-width-costs](what-width-costs.md): Stripes gather longer and divide their queues, so that cost follows work.
 - [a-leader-far-from-its-peers](a-leader-far-from-its-peers.md): Replicas compare their round trips to a quorum.
 - [ending-a-watch-that-waits-for-a-stripe](ending-a-watch-that-waits-for-a-stripe.md): After 30 s such a watch ends with "no leader".
 - [removing-partitions](removing-partitions.md): Stripes ended partitions.

@@ -43,7 +43,7 @@ Writes took longer than the time between floors, so nearly all were skipped and 
 The price is that a router which dies just after others have stalled holds gets for that long.
 
 Critical shards were at first left at 100 ms. Two of their fault tests then had writes refused or timed out, when eight clusters and the simulation shared four cores. Neither gave a wrong answer.
-Skipped writes are the likely cause, so these shards now wait too. It is not proven: beside six spinning processes, the one test that was tried passed with and without the change.
+I suspected skipped writes, so these shards now wait too. It was not the whole cause: with eight clusters on four cores they failed again, and with six they passed both with and without the change.
 
 ## A writer without permits
 
