@@ -55,7 +55,7 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 		if !f.WatchEvents {
 			break
 		}
-		watches = append(watches, &watcher{start: f.Admin.CoreV1().Events(namespace).Watch, once: true, see: func(event metav1.Object) {
+		watches = append(watches, &watcher{start: f.watchEvents(namespace), once: true, see: func(event metav1.Object) {
 			if s, c := f.sight(event.(*corev1.Event)); c != nil {
 				c.tell(&c.news.Events, s)
 			}
