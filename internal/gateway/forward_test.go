@@ -135,6 +135,23 @@ func TestLeasesHaveTheirOwnAPIServersWhileThoseAreWell(t *testing.T) {
 	node.call("PUT", leasePath, "a").want(t, 200)
 }
 
+func TestAFaultOfTheStoreLeavesTheGatewayReady(t *testing.T) {
+	r := newRig(t)
+	a, b := r.apiserver(nil), r.apiserver(nil)
+	a.lacksStore.Store(true)
+	node := r.start(a, b).node()
+	for range 20 {
+		node.call("PUT", leasePath, "a").want(t, 200)
+	}
+	if a.served.Load() != 0 {
+		t.Error("an apiserver that lacks the store was used while another had it")
+	}
+	b.kill()
+	if r.await(b, false); !r.apiservers.Ready() {
+		t.Error("the gateway is not ready")
+	}
+}
+
 func TestAnAPIServerThatIsNotReadyIsTheLastResort(t *testing.T) {
 	r := newRig(t)
 	a, b := r.apiserver(nil), r.apiserver(nil)

@@ -145,9 +145,9 @@ func before(t testing.TB, serve http.HandlerFunc) *rig {
 // An apiserver answers the gateway's own questions, and leaves the rest to a test.
 type apiserver struct {
 	*httptest.Server
-	served, connections     atomic.Int64
-	unready, ignoresProxies atomic.Bool
-	frozen                  sync.RWMutex
+	served, connections                 atomic.Int64
+	unready, lacksStore, ignoresProxies atomic.Bool
+	frozen                              sync.RWMutex
 }
 
 func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
@@ -157,7 +157,7 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 		case r.Header.Get("Authorization") == "Bearer bad":
 			w.Header().Set("Connection", "close")
 			w.WriteHeader(http.StatusUnauthorized)
-		case path == "/readyz" && a.unready.Load():
+		case path == "/readyz" && a.unready.Load(), r.RequestURI == "/readyz" && a.lacksStore.Load():
 			w.WriteHeader(http.StatusInternalServerError)
 		case path == "/readyz" || path == "/api":
 		case strings.HasSuffix(path, "/selfsubjectreviews"):

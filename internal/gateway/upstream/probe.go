@@ -84,16 +84,21 @@ func (p *prober) probe(ctx context.Context) error {
 }
 
 func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	switch status, err := ask(t.own, p.server.request(ctx, http.MethodGet, "/readyz", ""), nil); {
-	case err == nil:
-		return ready, nil
+	check := func(path string) (status int, err error) {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return ask(t.own, p.server.request(ctx, http.MethodGet, path, ""), nil)
+	}
+	switch status, err := check("/readyz?exclude=etcd&exclude=etcd-readiness"); {
 	case status == 0:
 		return silent, err
-	default:
+	case err != nil:
 		return unready, err
 	}
+	if _, err := check("/readyz"); err != nil {
+		return storeInDoubt, fmt.Errorf("its checks of the store: %w", err)
+	}
+	return ready, nil
 }
 
 // belief asks the apiserver whom it takes a made-up user for, and which headers it would believe.

@@ -19,6 +19,7 @@ import (
 const (
 	silent int32 = iota
 	unready
+	storeInDoubt // it is ready, but for its checks of the store
 	ready
 )
 
@@ -49,8 +50,9 @@ type failedDial struct {
 	err error
 }
 
-// Ready reports whether the apiserver is ready, and believes the gateway.
-func (s *Server) Ready() bool { return s.health.Load() == ready && s.believes.Load() != nil }
+// Ready reports whether the apiserver is ready, and believes the gateway. A fault of one shard does not count: it fails
+// every apiserver's checks at once, and must not make all gateways unready or stop their direct writes to the other shards.
+func (s *Server) Ready() bool { return s.health.Load() >= storeInDoubt && s.believes.Load() != nil }
 
 func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller) (*http.Response, error) {
 	r.URL.Scheme, r.URL.Host = "https", s.Host
