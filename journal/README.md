@@ -19,6 +19,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-identity](gateway-identity.md): Certificates become front-proxy headers, and tokens pass untouched.
 - [gateway-seats](gateway-seats.md): Events get as many seats as the apiservers' delays allow.
 - [gateway-refusals](gateway-refusals.md): A flood is refused on the goroutine that reads it.
+- [gateway-statuses](gateway-statuses.md): Nodes' writes of statuses have a gate of their own.
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 - [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.

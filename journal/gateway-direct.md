@@ -48,7 +48,20 @@ Two faults of the first version were found afterwards:
 - An independent review rewrote `--authorization-config`, which apiservers reload without a restart, to put a refusing webhook first. The gateway renewed that node's Lease for 50 s more, since it
   read the metrics once a minute, and a failed reading left the last one standing for good. It now reads them every 10 s, and a reading counts for 30 s. The review's other 532 writes all got the apiserver's status.
 
+## Kubernetes 1.35 to 1.37
+
+The gateway forwarded everything for these, since nobody had compared them. We built their apiservers from the module `k8s.io/kubernetes`, and `TestDirect` found no difference in any object.
+Passing it was not enough, though. Reading their admission code showed two things that the test of the time could not have seen:
+
+- From 1.36 on, mutating policies are in `v1`. The gateway followed only their alpha and beta, so it would have skipped them.
+- From 1.36 on, an apiserver can read webhooks and policies from files, and those are not in its API. Its metrics show that it does, so the gateway then forwards.
+
+Both now have cases, which run only when such a release is first on the PATH. Five new admission plugins act only on pods, jobs, pod groups and resource slices. Before adding a release, read its admission code again.
+1.37 also lets nodes write to `events.k8s.io`, which 1.34 does not, so those writes are now direct too.
+
 ## Speed
+
+This is how it began. [The loops](gateway-loops.md) have what came next.
 
 The drill of kubelets, with 15,000 nodes and 37,500 Events/s for 25 s, on a virtual machine of 32 cores. There is one run of each.
 

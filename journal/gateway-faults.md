@@ -38,8 +38,29 @@ The parent replaces only a process that it has ended itself. After any other end
 It does not hold the listening socket: a refused connection sends a node to another gateway at once. `TestNodesLeaveAFrozenGateway` now passes with its limit of 2 s unchanged.
 The drill's `--pause gateway` strikes the child, and the test checks that connections broke, since pausing the parent would harm nobody.
 
+## Every fault, in both modes
+
+One run each, after [the loops](gateway-loops.md), of `keyspace-gateway drill --nodes 1000 --events 4000 --renew-every 3s --flood 10s --gateways 2` on five cores of a busy machine.
+That is about eight times what forwarding stored there. A pause lasted 8 s. In all 24 runs every renewal was stored, no write was delivered twice, none that was refused was applied, and none that was acknowledged was lost.
+The runs are shorter than the grace of 40 s, so the evidence that no node would be marked is the slowest renewal, in ms:
+
+| Victim | Direct, killed | Direct, paused | Forwarding, killed | Forwarding, paused |
+|---|--:|--:|--:|--:|
+| A gateway | 202 | 1,688 | 453 | 1,556 |
+| One of two apiservers | 43 | 54 | 196 | 4,489 |
+| The lease leader | 147 | 181 | 143 | 340 |
+| A lease router | 33 | 1,229 | 465 | 1,679 |
+| The event leader | 49 | 88 | 514 | 399 |
+| An event router | 40 | 98 | 295 | 334 |
+
+## A slow shard made every gateway unready
+
+`TestNodesOutliveBadRouters` failed once through gateways, while the machine's disk made every shard slow. An apiserver's `/readyz` checks each shard, and took over the second that the gateway allows.
+So every gateway failed its own `/readyz` together, and a load balancer that is set up as the manual says would have reset all nodes. Direct writes stopped too.
+The gateway now asks twice. The answer without the store's checks decides whether an apiserver is ready, and the full one only ranks it.
+
 ## What is not solved
 
 A machine that freezes or vanishes whole still needs a load balancer that resets connections. That has not been run.
 
-While an apiserver freezes, the Events that it holds can fill the seats that are left. Events then stop until its connection ends: the quiet namespace's p99 was 5 s in that run.
+While an apiserver freezes, the Events that it holds can fill the seats that are left. Events then stop until its connection ends: the quiet namespace's p99 was 5 and 7 s in two runs.

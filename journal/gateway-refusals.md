@@ -27,7 +27,17 @@ so HTTP/1.1 and HTTP/2 share all that is above it. The Framer's list of header f
 
 Two small choices, not measured by themselves: a 429 has no body, so it is one frame, and it waits for the end of the request's body, since Go's client otherwise resets the stream.
 
-## What is left
+## When refusing is too much
 
-Nodes that do wait send only about 5,000 refused requests a second. The gateway then spends most of its 2.5 cores on the 5,300 that it forwards, through net/http's client.
-A watch keeps two goroutines, and 15,000 nodes keep 650 MB of heap, which one collection takes over two seconds of CPU to visit. A client on frames, which relays a watch with no goroutine, would cut both.
+We gave a gateway one core, and 15,000 nodes that ignore Retry-After. It refused 10,000 Events a second, stored 586, and its lease p99 was 1.5 s: every node had an Event in its socket, and a Lease waited unread behind them all.
+The seconds before that had a p99 of 77 to 183 ms. The nodes were then still waiting in the gate's queue, where they cost nothing. A node sends its next Event only after an answer, so a late refusal slows it down whatever it thinks of Retry-After.
+
+The gateway now holds refusals for a random time, which grows up to 6 s while sockets wait over 12 ms. It holds one for each connection, so that a client which does not wait for answers keeps streams for its Leases.
+With a quarter of a core for 4,000 such nodes, one run each on a busy machine:
+
+| | Stored/s | Lease p99 | In the flood's last five seconds |
+|---|--:|--:|--:|
+| Refusals at once | 348 | 1,688 ms | 1,090 to 1,950 ms |
+| Held | 804 | 362 ms | 77 to 94 ms |
+
+It takes about two seconds to act. HTTP/1.1 refusals are not held.

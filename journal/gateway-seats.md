@@ -82,4 +82,18 @@ On a quiet host the rate and the quiet namespace meet the target. **The lease p9
    waited at most 14 ms then. So the delay is probably in the one process that plays all nodes, which needs 9 of its 10 cores when they all send. That is not proven: it needs the nodes on machines of their own.
 2. Seconds in which the apiserver collects have a p99 of 25 to 55 ms. By the gateway's own histogram, 0.8%, 1.9% and 3.5% of the first three runs' renewals took over 25 ms, and 20% with `--impatient`.
 
-An apiserver that is kept for Leases should remove the second. That has not been measured.
+## With the loops
+
+These had [the loops](gateway-loops.md), nodes in 60 processes, and a flood of 20 s. The first reason is gone. The apiserver collects for 1.1 s in every 2.6, since 30,000 watches keep 1.5 GB alive.
+
+| | Waited | Stored/s | Lease p99 | Quiet p99 |
+|---|--:|--:|--:|--:|
+| 12 ms allowed to Events, and 8 to Leases | 68; 30 | 3,611; 3,653 | 47; 58 ms | 46; 47 ms |
+| That, with no quorum on the event shard | 4 | 817 | 23 ms | 9 s |
+| That, with `--impatient`: ten times the capacity. The nodes had 10 cores, and sent 60 ms late | 126 | 2,671 | 293 ms | 218 ms |
+| The same, with 13 cores for the nodes and 5 for the store | 1 | 3,630 | 63 ms | 59 ms |
+| A second apiserver for Leases, on the same 14 cores | 3 | 3,371 | 125 ms | 58 ms |
+| **6 ms and 4** | 7 | 3,437 | 34 ms | 33 ms |
+
+With the smaller allowances a collection begins with about 70 seats in place of 130, and the seats above 70 had bought little.
+We expected an apiserver for Leases to remove the tail, and it doubled it. The gate ignores such an apiserver's Leases, so Events took the cores that the two shared. It needs cores of its own, which was not run.

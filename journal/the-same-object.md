@@ -7,11 +7,11 @@
 | The apiserver's own handlers and registry | Not built | The validation of Events and Leases is in `k8s.io/kubernetes`, which is not a library |
 | Its generic parts: the field manager and strategic patches | 39 µs and 179 allocations for the field manager of a create alone | It would take any request, but we would still have to write the validation |
 | **Only kubelets' shapes, on the generated types** | 9 µs for a create, 14 for a patch and 12 for a renewal, with the reply: 29, 53 and 58 allocations | Everything else is forwarded, so no error or warning is imitated |
-| Splicing the protobuf bytes, with no types | Not built | It might save 10 µs. It is the next step if a profile asks for it |
+| **Splicing the protobuf bytes, for a patch of what the gateway wrote itself** | [17 µs less in the drill](gateway-loops.md#what-each-change-gains) | Added later, since nine writes in ten are such patches |
 
 The times are one run of `BenchmarkWrite` on a busy machine, so they are only indicative.
 
-**How little is taken.** An Event has a name and a namespace and no other metadata, and no `eventTime`. A patch sets only the count, the last time and the message. A renewal differs from the stored Lease only in `renewTime`.
+**How little is taken.** An Event has a name, a namespace, perhaps annotations, and no other metadata. A patch sets only the count, the last time and the message, or in `events.k8s.io` the series. A renewal differs from the stored Lease only in `renewTime`.
 The object has one field manager. Protobuf is taken only if encoding it again gives the same bytes, which is how a field of a later Kubernetes is noticed.
 
 **Wrong guesses.**
