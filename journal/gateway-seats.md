@@ -94,6 +94,7 @@ These had [the loops](gateway-loops.md), nodes in 60 processes, and a flood of 2
 | The same, with 13 cores for the nodes and 5 for the store | 1 | 3,630 | 63 ms | 59 ms |
 | A second apiserver for Leases, on the same 14 cores | 3 | 3,371 | 125 ms | 58 ms |
 | **6 ms and 4** | 7 | 3,437 | 34 ms | 33 ms |
+| That, later, with a quicker store and a quiet host | 2; 1 | 3,817; 3,703 | 24; 26 ms | 28; 29 ms |
 
 With the smaller allowances a collection begins with about 70 seats in place of 130, and the seats above 70 had bought little.
 We expected an apiserver for Leases to remove the tail, and it doubled it. The gate ignores such an apiserver's Leases, so Events took the cores that the two shared. It needs cores of its own, which was not run.
