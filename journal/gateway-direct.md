@@ -57,7 +57,7 @@ Passing it was not enough, though. Reading their admission code showed two thing
 - From 1.36 on, an apiserver can read webhooks and policies from files, and those are not in its API. Its metrics show that it does, so the gateway then forwards.
 
 Both now have cases, which run only when such a release is first on the PATH. Five new admission plugins act only on pods, jobs, pod groups and resource slices. Before adding a release, read its admission code again.
-1.37 also lets nodes write to `events.k8s.io`, which 1.34 does not, so those writes are now direct too.
+1.37 also lets nodes write to `events.k8s.io`, which 1.34 does not, so those writes are now direct too. They were compared on 1.34 to 1.37. On 1.31 to 1.33 only the gateway's own probe vouches for them.
 
 ## Speed
 

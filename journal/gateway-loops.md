@@ -44,7 +44,7 @@ taskset -c 17-30 bin/keyspace-gateway drill --nodes 15000 --flood 20s --direct e
 | **Spare TTL leases, and a watcher with buffers** | 7; 1 | 37,498; 37,497 | 37,486; 37,482 | 36; 34 | 67; 42 | 128; 120 |
 | That, with 6 of the 11 cores for the gateway alone, and four namespaces | 1 | 37,497 | 37,492 | 34 | 44 | 109 |
 
-1. **The loops first halved the rate.** With no goroutine for a request, its answer was worded and written by whoever read the store's reply. That was 46% of a profile, on two goroutines, one for each router.
+1. **The loops first halved the rate,** though on a host that withheld 2 to 5 cores. With no goroutine for a request, its answer was worded and written by whoever read the store's reply. That was 46% of a profile, on two goroutines, one for each router.
    More connections to the routers would have made their batches smaller, and a mailbox in each loop would have put Leases behind Events' answers. Neither was built. A queue feeds half as many goroutines as there are cores, and its wait counts as lag.
 2. **We then blamed the store,** which is known to take about that many on six cores. But the quiet namespace waited too, and the store's fair queue does not do that. The gateway asked for one TTL lease at a time, and each takes 1,000 keys.
    A grant that took 30 ms thus capped it at 33,000 a second, and all Events waited for the next. It now keeps up to 16 spare.
