@@ -23,6 +23,7 @@ type Call struct {
 
 	unsent      []byte
 	credit      int64
+	canceled    bool
 	begun       bool // its answer has
 	held, freed int  // of its window: what the server has used, and of that what it could be given back
 }
@@ -60,16 +61,28 @@ func (call *Call) Widen(bytes int) {
 	}
 }
 
-// Cancel makes the call fail, unless it has ended.
+// Cancel makes the call fail, unless it has ended. That may wait until its answer begins.
+//
+// A Go server queues calls while the handlers of reset ones still run, and ends the connection, with every caller's calls, when four
+// times its limit are queued. At most twice the limit are: the open calls, and as many that were reset before their answers began.
+// It starts handlers in order, so the answer to a later call shows that those have left the queue.
 func (call *Call) Cancel() {
+	call.client.mu.Lock()
+	defer call.client.mu.Unlock()
+	call.cancelLocked()
+}
+
+func (call *Call) cancelLocked() {
 	c := call.client
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.calls[call.id] != nil {
-		queued(c.framer.WriteRSTStream(call.id, http2.ErrCodeCancel))
-		call.failLocked(context.Canceled)
-		c.socket.Wake()
+	if call.canceled = true; c.calls[call.id] == nil || !call.begun && c.earlyResets >= c.mostCalls {
+		return
 	}
+	if !call.begun {
+		c.earlyResets, c.lastEarlyReset = c.earlyResets+1, max(c.lastEarlyReset, call.id)
+	}
+	queued(c.framer.WriteRSTStream(call.id, http2.ErrCodeCancel))
+	call.failLocked(context.Canceled)
+	c.socket.Wake()
 }
 
 // A delivery is a call of a Receiver that is made when a turn lets go of the lock.

@@ -39,6 +39,9 @@ type Client struct {
 	due       []delivery
 	delivered []delivery // an empty list, which only turns use
 
+	earlyResets    int    // calls that were reset before their answers began, and may be in the server's queue
+	lastEarlyReset uint32 // the highest of their IDs
+
 	watchdog    *time.Timer
 	silentLooks int
 }
@@ -159,6 +162,12 @@ func (c *Client) headersLocked(b *headerBlock) error {
 	}
 	if call.begun = status >= http.StatusOK; call.begun {
 		call.deliverLocked(delivery{status: status, head: b, last: b.last})
+	}
+	if call.id > c.lastEarlyReset {
+		c.earlyResets = 0
+	}
+	if call.canceled {
+		call.cancelLocked()
 	}
 	return nil
 }
