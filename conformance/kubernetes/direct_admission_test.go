@@ -20,6 +20,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	authorization "k8s.io/api/authorization/v1"
 	"k8s.io/apimachinery/pkg/util/version"
+	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/gateway/clearance"
@@ -102,6 +103,34 @@ func (d *directTest) admissionDuringAFlood(t *testing.T) {
 	for _, o := range obstacles {
 		eventually(t, patience, "a direct write in "+o.namespace, func() bool { return o.manifest == "" || way(o.namespace) == "direct" })
 	}
+}
+
+// lateBody sends an Event's head, and its body only once the namespace is being deleted.
+func (d *directTest) lateBody(t *testing.T) {
+	const event = `{"apiVersion":"v1","kind":"Event","metadata":{"name":"late"},"involvedObject":{"namespace":"late","name":"web"}}`
+	createNamespace(t, d.plane.client(0, adminToken), "late")
+	eventually(t, patience, "direct writes", func() bool {
+		return d.way(t, "event", func() error { return d.createEvent(t.Context(), "late") }) == "direct"
+	})
+	node, err := rest.TransportFor(&rest.Config{TLSClientConfig: d.plane.issue("system:node:slow", "system:nodes")})
+	must(t, err)
+	var all sync.WaitGroup
+	defer all.Wait()
+	for name, url := range map[string]string{"the gateway": d.gateway.url, "an apiserver": d.plane.apiservers[0]} {
+		body, sender := io.Pipe()
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, url+"/api/v1/namespaces/late/events", body)
+		request.ContentLength, request.Header = int64(len(event)), http.Header{"Content-Type": {"application/json"}}
+		all.Go(func() {
+			if response, err := node.RoundTrip(request); err != nil || response.StatusCode != http.StatusForbidden { //nolint:bodyclose // until the test ends
+				t.Errorf("%s answered %v, %v", name, response, err)
+			}
+		})
+		defer sender.Close()
+		defer fmt.Fprint(sender, event)
+	}
+	time.Sleep(time.Second) // for the heads to arrive
+	d.run(t, "delete namespace late --wait=false")
+	time.Sleep(clearance.Freshness)
 }
 
 // TestDirectFollowsTheAPIServers starts the apiservers again and again with flags that the gateway is not told of.

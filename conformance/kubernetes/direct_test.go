@@ -30,6 +30,7 @@ func TestDirect(t *testing.T) {
 	t.Run("SameAsAnAPIServer", d.sameAsAnAPIServer)
 	t.Run("ClientGosRecorders", d.clientGosRecorders)
 	t.Run("AdmissionDuringAFlood", d.admissionDuringAFlood)
+	t.Run("LateBody", d.lateBody)
 	t.Run("AuditAndEncryptionFiles", d.auditAndEncryptionFiles)
 	t.Run("CallersThatDoNotRead", d.callersThatDoNotRead)
 	t.Run("Alerts", d.alerts)

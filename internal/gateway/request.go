@@ -104,11 +104,15 @@ func (r *request) seated(turn *gate.Turn) {
 	r.send()
 }
 
+// send asks again whether a write is cleared, since the caller may have held its body back for minutes.
 func (r *request) send() {
-	if r.writable {
-		r.direct.Write(r.write, r.body, r.written)
-	} else {
+	switch {
+	case !r.writable:
 		r.way.forward()
+	case r.direct.Clears(r.caller.User, r.write):
+		r.direct.Write(r.write, r.body, r.written)
+	default:
+		r.written(direct.Declined, apicall.Answer{})
 	}
 }
 

@@ -79,5 +79,10 @@ func (d *Writer) Takes(caller *identity.User, method, path, query string, fields
 	if r.target, ok = targetOf(caller.GetName(), method, path); ok {
 		r.headers, ok = plainHeaders(fields)
 	}
-	return r, ok && plainQuery(query) && d.Clearance.Clears(r.op, caller, r.namespace, r.name)
+	return r, ok && plainQuery(query) && d.Clears(caller, r)
+}
+
+// Clears reports whether a request that was taken may be written now.
+func (d *Writer) Clears(caller *identity.User, r Request) bool {
+	return d.Clearance.Clears(r.op, caller, r.namespace, r.name)
 }
