@@ -101,7 +101,7 @@ func (j joiner) check(state *catalog.State, file *topology.Cluster, listed bool)
 	earlier := j.state.Revision == 0 && j.site.Source == fromEarlier
 	switch {
 	case !listed && (!earlier || !j.mostStores(j.answers.of(state.Lineage))): // or it learns that it has been dropped
-		return fmt.Errorf("the cluster runs generation %d, which has no machine %s: `keyspace apply` adds one", file.Generation, j.site.Machines[0])
+		return fmt.Errorf("the cluster runs generation %d, which has no machine %s: `keyspace apply` adds one, and so does --join", file.Generation, j.site.Machines[0])
 	case j.site.unconfirmed:
 		if j.anyStore(func(v adminapi.View) bool { return v.Founding && v.State.Lineage.Epoch > state.Lineage.Epoch }) {
 			return errors.New("other machines are being restored: restore this one too, or wait for them")
