@@ -23,6 +23,13 @@ So both changes are needed. We took sixteen, which leaves the nodes 84% beside t
 
 On the rig, with equal shares and the offender at 300,000 a second, 96.4% of renewals were stored. There the offender also fills the link of the machine that has the nodes' router, and no queue of ours can help that.
 
+With sixteen shares, one run of each on the rig stored every renewal:
+
+| Beside 25,600 renewals a second | Their p99 | |
+|---|---|---|
+| 150,000 events a second, and 32 apiservers | 28 ms, and 32 to deliver | The host withheld 2.2 cores |
+| An offender of 90,000 a second | **262 ms** | The nodes and their router used 1.9 of their machine's 2 cores. We take the wait to be for CPU, but did not profile it |
+
 ## A slow disk held the credit at its least
 
 In two further runs the whole shard fell to about 1,000 writes a second for four to six seconds, with idle cores. One began before the flood. We had no record of the shared disk,

@@ -73,7 +73,8 @@ etcdctl took 17 to 21 ms for a call with either. Two gaps showed, and were close
 ## Where it stands
 
 These are single runs on the rig. The whole rollout cost 62 µs an event. With each of the last two dropped changes it stored 144,000 and 148,000 a second and refused none, but at a p99 of 264 ms or more: the first client was still full.
-A job's 6,667 pod writes a second reached 16 apiservers at a p99 of 36 ms, beside a lease p99 of 7 ms.
+A job's 6,667 pod writes a second reached 16 apiservers at a p99 of 36 ms, beside a lease p99 of 7 ms. A second run gave 36 and 7.5.
+With no gets and mostly creates, 150,000 events a second cost 44 µs each, half of it in the routers. The aim was 25.
 
 Sixteen restarted apiservers took 34 s to list everything, while each client's link carried 93 to 102 of its 125 MB/s. Their router fetches each list anew. It could share pages only among lists at one revision,
 which real apiservers seldom have, so we left that.
