@@ -160,9 +160,12 @@ func (c *Client) stripeOf(op shardapi.Op, body []byte) (int, shardapi.Code) {
 }
 
 // stripeOfGets goes by the first key, since all are of one stripe.
-func (c *Client) stripeOfGets(body []byte) (int, shardapi.Code) {
-	keys := codec.NewReader(body)
-	return c.stripeOf(shardapi.OpRange, etcdwire.AppendBytes(nil, 1, keys.Bytes()))
+func (c *Client) stripeOfGets(q shardclient.Read) (int, shardapi.Code) {
+	if q.Linearizable && c.order.View().LeaderlessFor > maxOutage {
+		return 0, shardapi.NoLeader
+	}
+	keys := codec.NewReader(q.Body)
+	return topology.StripeOf(keys.Bytes(), len(c.stripes)), shardapi.OK
 }
 
 func isOneKey(start, end []byte) bool {
@@ -213,7 +216,7 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		}
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpGets:
-		stripe, code := c.stripeOfGets(q.Body)
+		stripe, code := c.stripeOfGets(q)
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpReadTxn:
 		stripe, code := c.stripeOf(q.Op, q.Body)

@@ -60,7 +60,7 @@ func (r Round) Begun() <-chan struct{} { return r.round.Begun }
 
 // Borrow is the Client's, for a linearizable OpGets.
 func (r Round) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
-	number, code := r.client.stripeOfGets(q.Body)
+	number, code := r.client.stripeOfGets(q)
 	if code != shardapi.OK {
 		return shardapi.Reply{Code: code}, nil
 	}
