@@ -14,22 +14,25 @@ Machines here are network namespaces, with two routers, no TLS, and nine in ten 
 | One batch of gets for each stripe and round, and rounds further apart | From 40,100 packets a second to 34,200 |
 | The ordering group gathers longer past eight stripes, and a light load's rounds are closer | 16 stripes at 3,000/s: from 280 of its entries to 108, and from 39,000 packets to 35,800. The 64 callers fell from 1,700 to 1,500 |
 
-On 32 cores, three runs in turn, with a watcher, and without the last change:
+On 32 cores, with a watcher, three runs each. The first three rows ran in turn, and so did the last two.
 
 | 5,000 events/s | Cores | Median of a get and swap |
 |---|---|---|
 | One group | 2.9, 2.8, 2.8 | 4 to 6 ms |
 | 16 stripes, before | 10.6, 10.6, 11.3 | 9 ms, and up to 31 while the host withheld cores |
-| 16 stripes, after | 5.7, 5.7, 6.2 | 23 to 25 ms |
+| 16 stripes, without the last change | 5.7, 5.7, 6.2 | 23 to 25 ms |
+| One group, later | 2.9, 3.3, 3.1 | 5 to 6 ms |
+| 16 stripes, with it | 5.8, 5.7, 6.2 | 28 to 29 ms |
 
-That is 2.0 to 2.2 times, bought with delay. On six stripes in three zones 2 ms apart, a get's median was 7.5 ms before, with the routers in the ordering leader's zone.
-After, with the routers 2 ms from every store, it was 11.2, 11.2 and 16.7 ms. The last change is meant to win some of that back: on four cores, 14.4 ms became 13.0.
+That is 1.96, 1.72 and 2.02 times, bought with delay. The last change took 0.3 cores off the ordering group, and the routers used about as much more.
+On six stripes in three zones 2 ms apart, a get's median was 7.5 ms before, with the routers in the ordering leader's zone.
+After, with the routers 2 ms from every store, it was 11.2, 11.2 and 16.7 ms. With the last change it was 10.7, 10.7 and 13.0, where the aim is 10. Three round trips in a row take 6 of those.
 
 ## The flood
 
 Three one-core stores stored 84,000 to 119,000 events/s. Twelve, of which nine held stripes, stored 229,000 and 237,000, and 102,000 while the host withheld cores. The generator and routers then had their 20 cores nearly full, and most stores did not.
 The rollout on three stripes stored 122,000, 126,000 and 80,000 of 150,000, with 3 to 7 cores withheld. Its limit is the clients' machines, as it is for one group.
-
+A later build stored 99,000, 106,000 and 81,000, with 2, 2 and 8 cores withheld, and delivered about 74,000. The two were not run in turn, so I cannot say whether the code or the host made that difference.
 - A router looked at every open write for each permit: 5% of its CPU on three stripes, and 15% on twelve. A ping's answer now says how many calls were canceled, so it looks only after one was. This was not timed again.
 - The merged feed's pages are recycled. A router's garbage for 120,000 events fell from 496 MB to 230 MB, and its CPU from 4.4 s to 4.3.
 
