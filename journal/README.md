@@ -134,6 +134,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [stable-placement](stable-placement.md): Placement is computed, and stays put.
 - [the-default-plan](the-default-plan.md): Stripes and routers follow from the machines and nodes, and stripes stay in sets of machines.
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
+- [changing-stripes](changing-stripes.md): New stripes mirror the keys and their history, and one entry switches to them.
 - [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
 - [healing](healing.md): The controller replaces what has failed, on the word of two witnesses, and gives it back to a machine that returns.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.

@@ -57,7 +57,8 @@ var mayImport = map[string]string{
 	"wal":        "disk version",
 	"consensus":  "shardapi wal",
 	"state":      "etcdwire warm",
-	"replica":    "proposer quota relay rounds shardclient state threads topology",
+	"mirror":     "state",
+	"replica":    "mirror proposer quota relay rounds shardclient state threads topology",
 	"proposer":   "consensus link topology",
 	"relay":      "",
 	"stripes":    "rounds shardclient",
@@ -113,7 +114,7 @@ var mayImport = map[string]string{
 	// For tests.
 	"knownbug":   "",
 	"randomreq":  "",
-	"simulation": "proposer session state",
+	"simulation": "mirror proposer session state",
 }
 
 // replayable packages take time and I/O as inputs, so that a seed replays them.

@@ -65,6 +65,9 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if shards[0], err = repair.AsSwitched(cmd.Context(), client, shards[0]); err != nil {
+			return err
+		}
 		restart := repair.Recover
 		if len(shards[0].Stripes) > 0 {
 			restart = repair.RecoverStriped

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -104,4 +105,25 @@ func (y *yard) resize(from, to string) {
 	}
 	y.must(os.WriteFile(y.ConfigFile, []byte(before+to+after), 0o600))
 	y.besideHarm("apply")
+}
+
+// The stripes go up from one, up again and down, each in a storm that lasts until after the switch.
+func TestMachinesChangeStripes(t *testing.T) {
+	y := newYard(t, "", "[leases, {name: events, stripes: 1}]")
+	y.load("leases", "/registry/leases/", workload.Options{})
+	y.load("events", "/registry/events/", workload.Options{Stripes: 12})
+	from := "stripes: 1"
+	for _, to := range []string{"stripes: 2", "stripes: 4", "stripes: 3"} {
+		y.sh("sed -i 's/events, %s/events, %s/' %s", from, to, y.ConfigFile)
+		applying := y.Spawn(y.admin("apply")...)
+		time.Sleep(2 * time.Second)
+		y.storm(6**rounds, y.machines)
+		if from = to; applying.Wait() != nil {
+			y.besideHarm("apply")
+		}
+		if got := harness.Shard(y.ready(), "events").Stripes; fmt.Sprint("stripes: ", got) != to {
+			t.Fatalf("the shard has %d stripes after an apply of %s", got, to)
+		}
+	}
+	y.check()
 }

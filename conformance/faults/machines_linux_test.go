@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -275,7 +276,7 @@ func (y *yard) storm(steps int, machines []*machine) {
 func (y *yard) load(shard, prefix string, o workload.Options) {
 	status := y.ready()
 	s := harness.Shard(status, shard)
-	o.Endpoints, o.Narrow, o.Stripes, o.TLS = s.Endpoints, status.Endpoints, s.Stripes, y.tls
+	o.Endpoints, o.Narrow, o.Stripes, o.TLS = s.Endpoints, status.Endpoints, cmp.Or(o.Stripes, s.Stripes), y.tls
 	o.Prefix, o.Renewals, o.Mix, o.Seed = prefix, *rate, workload.Varied, *seed
 	load, err := workload.Start(o)
 	y.must(err)

@@ -138,7 +138,10 @@ func settings(c *topology.Cluster, p topology.Process) string {
 		parts = append(parts, port.Address)
 		for _, shard := range c.Shards {
 			if port.Serves(shard) {
-				parts = append(parts, shard.Name, shard.Class, shard.Split)
+				parts = append(parts, shard.Name, shard.Class, shard.Split, shard.Edition)
+				for _, spare := range shard.Spares {
+					parts = append(parts, spare.Name)
+				}
 			}
 		}
 	}

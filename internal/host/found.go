@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -54,22 +55,29 @@ func (s *site) found(founder Founder) error {
 	return nil
 }
 
-// unfoundedShard returns the shard that a split has just added, or nil. A machine
+// unfoundedGroups returns those that a split or a change of stripes has just added. A machine
 // that hears late of one that has run must copy it, as if it had lost its disk.
-func (s *site) unfoundedShard(ctx context.Context, client *adminapi.Client, before *site) *topology.Shard {
-	for _, r := range s.ownReplicas() {
-		if shard := r.Shard; shard.Split == topology.Copying && (before.unconfirmed || before.cluster.Shard(shard.Name) == nil) && checkNeverRan(ctx, client, shard) == nil {
-			return shard
+func (s *site) unfoundedGroups(ctx context.Context, client *adminapi.Client, before *site) []*topology.Shard {
+	replicas := s.ownReplicas()
+	groups := make([]*topology.Shard, len(replicas))
+	var asking sync.WaitGroup
+	for i, r := range replicas {
+		if group := r.Shard; (group.Split == topology.Copying || group.IsSpare()) && (before.unconfirmed || before.cluster.Shard(group.Name) == nil) {
+			asking.Go(func() {
+				if checkNeverRan(ctx, client, group) == nil {
+					groups[i] = group
+				}
+			})
 		}
 	}
-	return nil
+	asking.Wait()
+	return groups
 }
 
-// foundNewShard creates the replicas of a shard that a split adds. It comes before
-// the file is saved, so no process has run on what an earlier attempt left.
-func (s *site) foundNewShard(shard *topology.Shard) error {
+// foundNewGroups creates their replicas. It comes before the file is saved, so no process has run on what an earlier attempt left.
+func (s *site) foundNewGroups(groups []*topology.Shard) error {
 	for _, m := range s.processes() {
-		if m.Kind != topology.ReplicaKind || m.Shard != shard {
+		if m.Kind != topology.ReplicaKind || !slices.Contains(groups, m.Shard) {
 			continue
 		}
 		if err := os.RemoveAll(s.dir.dataDir(m.ID)); err != nil {

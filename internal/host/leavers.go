@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -41,6 +42,26 @@ func (s *site) setAsideLeavers(oldCopies []string) error {
 	return disk.OS().SyncDir(s.dir.path("data"))
 }
 
+// droppedPrefix marks the files of a stripe whose edition has gone. The catalog drops one only on proof, so they need no other.
+const droppedPrefix = "dropped."
+
+// setAsideEditions takes away the files of the stripes that the machine ran by an earlier file of the same lineage, and that the site's lacks.
+func (s *site) setAsideEditions(before *site) error {
+	if before.unconfirmed || before.Lineage != s.Lineage {
+		return nil
+	}
+	for _, r := range before.ownReplicas() {
+		if r.Shard.Whole == nil || s.cluster.Shard(r.Shard.Name) != nil || !r.Shard.IsSpare() && s.cluster.Shard(r.Shard.Whole.Name).Edition.Number < r.Shard.Edition.Number {
+			continue // the last only if `recover --catalog` has gone back to an older file
+		}
+		err := cmp.Or(before.forgetWitness(r.Process()), s.dir.setAsideAs(r.ID, fmt.Sprint(droppedPrefix, r.ID, ".", time.Now().UnixNano())))
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // ownerOf returns the member whose log is in a folder. The shard is nil if that holds no log of this cluster.
 func (s *site) ownerOf(folder string) (wal.Identity, *topology.Shard) {
 	_, err := wal.PeekHistory(disk.OS(), folder, wal.Identity{})
@@ -51,7 +72,10 @@ func (s *site) ownerOf(folder string) (wal.Identity, *topology.Shard) {
 }
 
 func (d dir) setAsideMoved(id string, member uint64) error {
-	name := fmt.Sprintf("%s.%d.%d", id, member, time.Now().UnixNano())
+	return d.setAsideAs(id, fmt.Sprintf("%s.%d.%d", id, member, time.Now().UnixNano()))
+}
+
+func (d dir) setAsideAs(id, name string) error {
 	err := os.Rename(d.dataDir(id), d.path("moved", name))
 	if errors.Is(err, syscall.EXDEV) {
 		return os.Rename(d.dataDir(id), d.dataDir(name+movedSuffix))

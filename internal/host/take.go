@@ -110,12 +110,12 @@ func (s *site) equal(other *site) bool {
 	return s.Lineage == other.Lineage && s.Revision == other.Revision && slices.Equal(s.Removed, other.Removed) && s.OwnRules == other.OwnRules && s.Unbidden == other.Unbidden
 }
 
-// changeTo stops the processes that a file takes away, founds a shard that a split adds, and saves the file.
+// changeTo stops the processes that a file takes away, founds the groups that it adds, and saves the file.
 func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	if err := l.clerk.Save(); err != nil { // or a restart could go back to an earlier file
 		return err
 	}
-	unfounded, staying, oldCopies := next.unfoundedShard(ctx, l.client, &l.site), next.processes(), l.outgrownIn(next.cluster)
+	unfounded, staying, oldCopies := next.unfoundedGroups(ctx, l.client, &l.site), next.processes(), l.outgrownIn(next.cluster)
 	moved := l.Revision > 0 && l.Lineage != next.Lineage
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
 		// Other machines may have been away too, so only the controller restarts a replica that serves.
@@ -125,7 +125,10 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	if err := next.setAsideLeavers(oldCopies); err != nil {
 		return err
 	}
-	if err := next.foundNewShard(unfounded); err != nil {
+	if err := next.setAsideEditions(&l.site); err != nil {
+		return err
+	}
+	if err := next.foundNewGroups(unfounded); err != nil {
 		return err
 	}
 	if err := next.save(); err != nil {

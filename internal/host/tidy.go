@@ -45,7 +45,9 @@ func (l *Local) keepTidy(ctx context.Context) {
 		l.mu.Lock()
 		now, revision := l.site, l.tidier.due.Load()
 		l.mu.Unlock()
-		removed := func(folder string) bool { return now.wasRemoved(ctx, l.client, folder) }
+		removed := func(folder string) bool {
+			return strings.HasPrefix(filepath.Base(folder), droppedPrefix) || now.wasRemoved(ctx, l.client, folder)
+		}
 		if err := errors.Join(now.dir.deleteIn(now.dir.path("moved"), "", removed), now.dir.deleteIn(now.dir.path("data"), movedSuffix, removed)); err != nil {
 			l.log.Warn("the files of a replica that has left could not be deleted", "error", err)
 		}

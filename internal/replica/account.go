@@ -212,6 +212,9 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 	}
 	ceiling := c.historyCeiling(stats)
 	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredIn(time.Second)), c.Share().HistoryBytes/8)
+	if store.Orders() {
+		bytes = 0 // the keys that it may have dropped must not cost the stripes their history
+	}
 	if c.account.disks.shard().tight() {
 		age = max(min(age, stats.HistoryAge*3/4), leastAge) // so that the next snapshot can do without it
 	}

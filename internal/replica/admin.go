@@ -38,6 +38,9 @@ type Status struct {
 	Intact bool `json:"intact,omitempty"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
+	// Mirror says that a new stripe has yet to take over its keys, and Opened that it has.
+	Mirror bool `json:"mirror,omitempty"`
+	Opened bool `json:"opened,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
 	Disowned bool `json:"disowned,omitempty"`
 	// ForgottenDelete is the revision of the last range delete that a stripe could not tell the others of.
@@ -176,6 +179,8 @@ func (p *process) status() Status {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
 		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete
 		s.Unordered = c.unordered()
+		place, mirrors := p.Mirror()
+		s.Mirror, s.Opened = mirrors, !mirrors && place.Steps > 0
 	}
 	s.ClusterVersion = max(stats.Version, c.versions.least())
 	switch {

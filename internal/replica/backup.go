@@ -23,11 +23,12 @@ type StateSummary struct {
 	Revision int64  `json:"revision"`
 	Keys     int64  `json:"keys"`
 	Epoch    uint64 `json:"epoch"`
+	Edition  uint64 `json:"edition,omitempty"`
 }
 
 // Summarize returns the summary of a state.
 func Summarize(s state.Stats) StateSummary {
-	return StateSummary{Revision: s.Revision, Keys: s.Keys, Epoch: s.Epoch}
+	return StateSummary{Revision: s.Revision, Keys: s.Keys, Epoch: s.Epoch, Edition: s.Edition.Number}
 }
 
 // A Mark is a place in one history's log.

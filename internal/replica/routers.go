@@ -162,6 +162,9 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if w.InDoubt {
 		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
 	}
+	if in.stripe != nil && op != shardapi.OpMirror && op != shardapi.OpOpenSession && in.stripe.mirrors() {
+		return shardapi.Reply{Code: shardapi.Resend}
+	}
 	if in.stripingRefuses(&w.Command) {
 		return proposer.Crowded
 	}

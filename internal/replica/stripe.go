@@ -62,7 +62,7 @@ func (c *core) newStripe() *stripe {
 	if whole == nil {
 		return nil
 	}
-	c.proposer.Stripe(len(whole.Stripes))
+	c.proposer.Stripe(c.self.Shard.Edition.Stripes)
 	return &stripe{
 		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
@@ -72,12 +72,18 @@ func (c *core) newStripe() *stripe {
 	}
 }
 
-// beginOrdering has the Proposer give out permits, if the replica is an ordering group's.
-func (c *core) beginOrdering() {
-	if len(c.self.Shard.Stripes) == 0 {
+// beginOrderingLocked has the Proposer give out permits, once the replica is an ordering group's, and tells it how many stripes there are now.
+func (c *core) beginOrderingLocked() {
+	stripes := len(c.self.Shard.Stripes)
+	if store := c.store.Load(); store.Orders() {
+		stripes = store.Stats().Edition.Stripes
+	}
+	if stripes == 0 {
 		return
 	}
-	c.proposer.GatherReports(len(c.self.Shard.Stripes))
+	if c.proposer.GatherReports(stripes); c.proposer.Orders() {
+		return
+	}
 	tick := func() { c.drive(func(n *consensus.Node) { c.proposer.Tick(n, c.now()) }) }
 	c.proposer.Order(proposer.Ordering{
 		State: func() (uint64, int64) {
@@ -85,7 +91,7 @@ func (c *core) beginOrdering() {
 			return stats.Epoch, stats.Revision
 		},
 		TickIn: func(wait time.Duration) { time.AfterFunc(wait, func() { c.spawn(tick) }) },
-	})
+	}, c.now())
 }
 
 // run returns when the core closes.
@@ -98,6 +104,7 @@ func (s *stripe) run() {
 	loops.Go(func() { s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(true) }) })
 	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(false) }) })
 	loops.Go(s.strandingLoop)
+	loops.Go(s.mirrorLoop)
 	loops.Wait()
 }
 
@@ -116,7 +123,7 @@ func (c *core) stripingRefuses(command *shardapi.Command) bool {
 		return p.Held.Slots-p.Ran.Slots > maxUnorderedWrites || p.WaitingBytes > maxStalledBytes && c.stripe.stalledFor() > stalledAfter
 	}
 	store := c.store.Load()
-	return len(c.self.Shard.Stripes) > 0 && (store.MayLackLease(command) || command.Op == shardapi.OpDeleteAcross && store.Backlogged())
+	return store.Orders() && (store.MayLackLease(command) || command.Op == shardapi.OpDeleteAcross && store.Backlogged())
 }
 
 func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
@@ -240,8 +247,9 @@ func (s *stripe) leads() bool {
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
-		report := s.progress().Report
-		if !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
+		p := s.progress()
+		report := p.Report
+		if _, mirrors := p.Mirror(); mirrors || !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
 		report.Compact = s.compactTo.Swap(0)
@@ -288,7 +296,7 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 	defer cancel()
 	for {
 		before := s.progress()
-		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: shardapi.Report{Stripe: before.Stripe, Done: before.Done}.Append(nil), Linearizable: linearizable})
+		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: shardapi.Report{Edition: before.Edition, Stripe: before.Stripe, Done: before.Done}.Append(nil), Linearizable: linearizable})
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK || err != nil {
 			return shardapi.Resend
@@ -344,10 +352,12 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 // EmptyState returns the state with which a group is founded.
 func EmptyState(group *topology.Shard) *state.Store {
 	switch {
+	case group.IsSpare():
+		return state.NewMirror(group.Edition, group.Stripe)
 	case group.Whole != nil:
-		return state.NewStripe(group.Stripe)
+		return state.NewStripe(group.Edition, group.Stripe)
 	case len(group.Stripes) > 0:
-		return state.NewOrder(len(group.Stripes))
+		return state.NewOrder(group.Edition)
 	default:
 		return state.New()
 	}
@@ -356,8 +366,8 @@ func EmptyState(group *topology.Shard) *state.Store {
 // checkStriping refuses a state whose role (plain shard, stripe or ordering group) is not the one in the cluster file.
 // It also forgets the writes that were waiting on the previous state.
 func (c *core) checkStriping(store *state.Store) error {
-	group, p := c.self.Shard, store.Progress()
-	if store.Orders() != len(group.Stripes) || (p != nil) != (group.Whole != nil) || p != nil && p.Stripe != group.Stripe {
+	group, p, edition := c.self.Shard, store.Progress(), store.Stats().Edition
+	if p == nil && edition.Number == group.Edition.Number && edition != group.Edition || (p != nil) != (group.Whole != nil) || p != nil && p.Stripe != group.Stripe {
 		return fmt.Errorf("the data is not that of %s with the stripes that the cluster file gives it", group.Name)
 	}
 	if c.stripe != nil {

@@ -37,7 +37,7 @@ func (s *shard) readAdvisories(ctx context.Context) (advisories shardapi.Advisor
 // hasMovedOut reads whether an export has cut over. It needs no stripe.
 func (s *shard) hasMovedOut(ctx context.Context) (bool, error) {
 	read := s.client.Read
-	if striped, ok := s.client.(*stripes.Client); ok {
+	if striped, ok := stripes.Serving(s.client).(*stripes.Client); ok {
 		read = striped.ReadOrder
 	}
 	reply := read(ctx, shardclient.Read{Op: shardapi.OpMoveState, Linearizable: true})
@@ -61,7 +61,7 @@ var errPartlyChanged = outcome{code: shardapi.Unknown}
 
 func (s *shard) advise(ctx context.Context, change shardapi.AdvisoryChange) error {
 	err := errorOf(s.client.Do(ctx, shardapi.OpAdvise, change.Append(nil), housekeeping()))
-	if err != nil && len(s.Stripes) > 0 {
+	if err != nil && len(s.Groups()) > 1 {
 		return errPartlyChanged
 	}
 	return err

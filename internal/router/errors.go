@@ -31,6 +31,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.AlarmedCorrupt:   status.Convert(rpctypes.ErrGRPCCorrupt),
 	shardapi.Denied:           status.Convert(rpctypes.ErrGRPCPermissionDenied),
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
+	shardapi.Restriped:        status.Convert(rpctypes.ErrGRPCNoLeader), // the router lacks the new stripes until it restarts
 	shardapi.LeaseSealed:      status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),

@@ -44,7 +44,7 @@ func newFakeRouter(t *testing.T, fake func(shard string) fakeShard) *router {
 		f.Shard = s.client
 		r.shards[of] = &shard{
 			Shard: of, router: r, client: f, meter: s.meter, readers: s.readers, gets: s.gets, promptGets: s.promptGets, txnReads: s.txnReads,
-			renewals: s.renewals, getWays: s.newGetWays(f),
+			renewals: s.renewals, getWays: s.newGetWays(f, s.KeyGroups()),
 		}
 	}
 	return r

@@ -41,12 +41,9 @@ func (s serializable) Borrow(ctx context.Context, read shardclient.Read) (sharda
 	return s.Source.Borrow(ctx, read)
 }
 
-// newGetWays returns one for each stripe of a shard, or one for a shard that has none.
-func (s *shard) newGetWays(source gets.Source) (ways []getWay) {
-	groups, turns := s.Stripes, maxBatchedGets
-	if len(groups) == 0 {
-		groups = []*topology.Shard{s.Shard}
-	}
+// newGetWays returns one for each of the groups that have a shard's keys.
+func (s *shard) newGetWays(source gets.Source, groups []*topology.Shard) (ways []getWay) {
+	turns := maxBatchedGets
 	if s.Class.Policy().RationsWork {
 		turns = rationedGets
 	}
@@ -66,9 +63,13 @@ func linearizableGets(source gets.Source, turns int) *gets.Batcher {
 
 // startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
 func startGet(call *rpc.Call, c claim) {
-	way := c.shard.getWays[0]
-	if stripes := len(c.shard.getWays); stripes > 1 {
-		way = c.shard.getWays[topology.StripeOf(c.key, stripes)]
+	ways := c.shard.getWays
+	if s := c.shard; s.spares != nil && stripes.Serving(s.client) == s.spares {
+		ways = s.spareWays
+	}
+	way := ways[0]
+	if len(ways) > 1 {
+		way = ways[topology.StripeOf(c.key, len(ways))]
 	}
 	batcher, beforeSwap := way.linearizable, c.ticket
 	beforeSwap.Step = admission.Get
@@ -111,7 +112,7 @@ func (g *get) Found(revision int64, response []byte) {
 
 // Failed answers the client, unless the key is to be read by itself.
 func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
-	if large := code == shardapi.ResponseTooLarge; large || code == shardapi.Underpriced {
+	if large := code == shardapi.ResponseTooLarge; large || code == shardapi.Underpriced || code == shardapi.Restriped {
 		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}, large: large}).serveOnePage(g.call)
 	} else {
 		g.claim.fail(g.call, outcome{code, retryAfter})

@@ -52,7 +52,7 @@ type check func(context.Context) error
 
 // keyGroups returns the clients of the Raft groups that have the shard's keys.
 func (s *shard) keyGroups() []stripes.Shard {
-	if striped, ok := s.client.(*stripes.Client); ok {
+	if striped, ok := stripes.Serving(s.client).(*stripes.Client); ok {
 		return striped.Stripes()
 	}
 	return []stripes.Shard{s.client}

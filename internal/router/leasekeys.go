@@ -83,7 +83,7 @@ func (p *port) readWholeLease(ctx context.Context, t admission.Ticket, id int64)
 	const tries = 4 // a recovery has it try again too, but only new grants come that often
 	for try := 1; ; try++ {
 		lease, err := p.readLease(ctx, t, id)
-		if err != nil || lease.TTL == -1 || len(p.home.Stripes) == 0 {
+		if err != nil || lease.TTL == -1 || len(p.home.Stripes)+len(p.home.Spares) == 0 {
 			return lease, err
 		}
 		switch after, err := p.homeLease(ctx, t, encodeInts(id)); {

@@ -69,6 +69,8 @@ type shard struct {
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
 	getWays   []getWay
+	spareWays []getWay      // to the Spares, through spares
+	spares    stripes.Shard // nil unless its stripes are changing
 	gets      getTurns
 	txnReads  getTurns      // apart, so that no write is refused for the gets that wait
 	ration    *quota.Ration // nil unless the shard rations work
@@ -104,10 +106,14 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store}
 	s.client = stripes.Connect(options, func(o shardclient.Options) *shardclient.Client {
 		o.Log = r.log.With("shard", o.Shard.Name)
-		s.groups[o.Shard.Name] = shardclient.New(o)
-		return s.groups[o.Shard.Name]
+		group := shardclient.New(o)
+		s.groups[o.Shard.Name] = cmp.Or(s.groups[o.Shard.Name], group) // each edition has a client of the shard's own group
+		return group
 	})
-	s.getWays = s.newGetWays(s.client)
+	first, next := stripes.Editions(s.client)
+	if s.getWays = s.newGetWays(first, s.KeyGroups()); next != nil {
+		s.spares, s.spareWays = next, s.newGetWays(next, s.Spares)
+	}
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, MovedOut: s.hasMovedOut, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,

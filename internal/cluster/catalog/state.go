@@ -91,7 +91,7 @@ type Operation struct {
 	Kind    Kind   `json:"kind"`
 	Command string `json:"command"`       // for people, such as "drain store-3"
 	All     bool   `json:"all,omitempty"` // a Restart takes the processes that are up to date too
-	Begun   uint64 `json:"begun"`         // the revision
+	Begun   uint64 `json:"begun"`         // the revision. It restarts no process that has started since
 
 	Restarting Restarting `json:"restarting,omitzero"`
 

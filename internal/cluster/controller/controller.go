@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A World is all that the leader knows.
@@ -25,10 +26,11 @@ type World struct {
 	Age   time.Duration     // how long this leader has had the revision
 
 	Contacts     map[string]catalog.Contact
-	Certificates map[string]string        // the common name that each machine presents
-	Machines     map[string]Report        // the last of each that has been asked
-	Groups       map[string]roster.Report // of those that the last decision asked for. One with no leader has the zero Report
-	Abandoned    bool                     // the command that has a Hold is no longer connected
+	Certificates map[string]string            // the common name that each machine presents
+	Machines     map[string]Report            // the last of each that has been asked
+	Groups       map[string]roster.Report     // of those that the last decision asked for. One with no leader has the zero Report
+	Editions     map[string]shardapi.Editions // of those shards in the last decision's Plans that have answered
+	Abandoned    bool                         // the command that has a Hold is no longer connected
 
 	Now     time.Time
 	Memory  Memory                  // what the last decision Noted
@@ -63,6 +65,7 @@ type Decision struct {
 	Next   *catalog.State
 	Step   string // what Next does, if people care
 	Orders []Order
+	Plans  []Plan
 
 	AskMachines, AskGroups []string
 	AskRouters             []*topology.Router
@@ -83,7 +86,7 @@ type Order struct {
 
 // Idle reports whether there is nothing to do until the world changes.
 func (d Decision) Idle() bool {
-	return d.Next == nil && len(d.Orders)+len(d.AskMachines)+len(d.AskGroups) == 0
+	return d.Next == nil && len(d.Orders)+len(d.Plans)+len(d.AskMachines)+len(d.AskGroups) == 0
 }
 
 // A round is one decision in the making.
@@ -95,7 +98,7 @@ type round struct {
 // Decide returns what to do now.
 func Decide(w World) Decision {
 	r := &round{w, Decision{Noted: Memory{}}}
-	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate} {
+	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate, r.restripe} {
 		if part(); r.Next != nil {
 			return Decision{Next: r.Next, Step: r.Step, Noted: w.Memory}
 		}
@@ -150,7 +153,7 @@ func (r *round) operate() {
 		if r.move(false); r.Next == nil && r.restart() { // it may be waiting for a replica that healing replaces
 			r.end("")
 		}
-	case r.move(op.Restarting.ID == "") && r.restart() && r.tidy():
+	case r.move(op.Restarting.ID == "") && r.restart() && r.File.Restriping() == nil && r.tidy():
 		r.end("")
 		r.dropDeparting()
 	}

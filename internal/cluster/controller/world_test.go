@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/controller"
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A world runs the real nodes and controller on a simulated clock, network and disks, so a seed replays it.
@@ -32,6 +33,8 @@ type world struct {
 	onCommit  func(by *machine)
 	added     []string // the group of each new member
 	diagnosis catalog.Diagnosis
+	editions  shardapi.Editions // see restripe_test.go
+	retired   shardapi.Edition
 }
 
 type event struct {
@@ -74,15 +77,21 @@ func newWorld(t *testing.T, seed uint64, text string) *world {
 	file := w.parse(string(planned))
 	w.latest, err = controller.Founding(file, "init", 0, nil)
 	w.must(err)
-	for _, shard := range file.Shards {
-		w.groups[shard.Name] = &group{Roster: roster.Of(roster.IDs(shard.Listed()), nil).Placed(shard.Listed())}
-	}
+	w.foundGroups()
 	for _, name := range file.MachineNames() {
 		m := &machine{world: w, name: name, disk: catalog.Disk{Committed: w.latest}}
 		w.machines = append(w.machines, m)
 		w.after(w.upTo(time.Second), func() { m.start(false) })
 	}
 	return w
+}
+
+func (w *world) foundGroups() {
+	for _, shard := range w.file().Shards {
+		if w.groups[shard.Name] == nil {
+			w.groups[shard.Name] = &group{Roster: roster.Of(roster.IDs(shard.Listed()), nil).Placed(shard.Listed())}
+		}
+	}
 }
 
 func (w *world) must(err error) {
@@ -193,7 +202,8 @@ func (m *machine) noteCommitted(state *catalog.State) {
 		b, _ := json.Marshal(state)
 		m.t.Fatalf("at %v, revision %d was committed twice:\n%s\n%s", m.now, state.Revision, a, b)
 	default:
-		if m.committed[state.Revision], m.latest = state, state; m.onCommit != nil {
+		m.committed[state.Revision], m.latest = state, state
+		if m.foundGroups(); m.onCommit != nil {
 			m.onCommit(m)
 		}
 	}
@@ -260,7 +270,10 @@ func (m *machine) control() {
 	for _, order := range d.Orders {
 		m.after(m.delay(), func() { m.obey(order) })
 	}
-	v.Groups = map[string]roster.Report{}
+	v.Groups, v.Editions = map[string]roster.Report{}, map[string]shardapi.Editions{}
+	for _, p := range d.Plans {
+		m.plan(p)
+	}
 	for _, name := range d.AskGroups {
 		v.Groups[name] = m.reportOfGroup(name)
 	}
@@ -375,7 +388,7 @@ func (w *world) unsettled() string {
 		}
 		return text
 	}
-	if w.latest.Operation.Running() || file.Unsettled() || len(w.latest.Departing) > 0 {
+	if w.latest.Operation.Running() || file.Unsettled() || file.Restriping() != nil || len(w.latest.Departing) > 0 {
 		return fmt.Sprintf("operation: %+v, departing: %v, file:\n%s", w.latest.Operation, w.latest.Departing, w.latest.File)
 	}
 	for _, shard := range file.Shards {

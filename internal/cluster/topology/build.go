@@ -71,7 +71,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		routers:               map[string]*Router{},
 		machines:              map[string]*Machine{},
 	}}
-	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.addLanes, b.place, b.enrol, b.index} {
+	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.checkEditions, b.addLanes, b.place, b.enrol, b.index} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -45,10 +45,14 @@ func (s *Shard) checkKeys(old *Shard, prefixes []string) error {
 	switch {
 	case !slices.Equal(sorted(s.Prefixes), sorted(prefixes)):
 		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Served().Name, old.Prefixes, s.Prefixes)
-	case len(s.Stripes) != len(old.Stripes):
-		return fmt.Errorf("%s must keep `stripes: %d`, or its keys would be stranded: to change that, restore a backup into a new cluster", s.Served().Name, max(len(old.Stripes), 1))
+	case s.Edition != old.Edition:
+		return errStripes(old.Served())
 	}
 	return nil
+}
+
+func errStripes(old *Shard) error {
+	return fmt.Errorf("%s must keep `stripes: %d`, or its keys would be stranded: only `keyspace apply`, or a restore into a new cluster, can change that", old.Name, len(old.KeyGroups()))
 }
 
 // CheckMoves reports a replica that c puts on another machine than before did,

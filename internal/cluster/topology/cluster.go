@@ -20,6 +20,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -113,7 +114,12 @@ type Shard struct {
 	Stripes []*Shard
 	Whole   *Shard
 	Stripe  int
-	// StripesPerMachine is how many of its stripes a machine that has any holds, on average.
+	// Edition is that of Stripes, or the one that a stripe belongs to.
+	Edition shardapi.Edition
+	// Spares are the stripes of the next edition, which may have taken over by now. They are also in Cluster.Shards.
+	Spares    []*Shard
+	CalledOff bool // the Spares are no longer wanted
+	// StripesPerMachine is, for a stripe, how many of its edition a machine that has any holds, on average.
 	StripesPerMachine float64
 
 	// Split is as the file had it; see PendingCutover.

@@ -51,10 +51,7 @@ func plan(text []byte, reserved []string) (*yaml.Node, *Cluster, error) {
 	}
 	top := s.root.Content[0]
 	top.Kind, top.Tag, top.Style = yaml.MappingNode, "", 0
-	if label, _ := child(top, "moving"); label != nil { // the text is a machine's copy, from the middle of a change
-		i := slices.Index(top.Content, label)
-		top.Content = slices.Delete(top.Content, i, i+2)
-	}
+	unset(top, "moving") // the text may be a machine's copy, from the middle of a change
 	return &s.root, c, cmp.Or(
 		set(top, "id", cmp.Or(c.ID, NewID()), "Written by `keyspace plan`. The ID belongs to this cluster's data: never reuse it."),
 		set(top, "placement", c.file.Placement, "The machine and port of every process. A replica also uses the next port."),
@@ -68,6 +65,13 @@ func set(mapping *yaml.Node, key string, value any, comment string) error {
 		mapping.Content = append(mapping.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key, HeadComment: comment}, node)
 	}
 	return node.Encode(value)
+}
+
+func unset(mapping *yaml.Node, key string) {
+	if label, _ := child(mapping, key); label != nil {
+		i := slices.Index(mapping.Content, label)
+		mapping.Content = slices.Delete(mapping.Content, i, i+2)
+	}
 }
 
 // entries returns the content of the list or mapping under a key, if there is one.

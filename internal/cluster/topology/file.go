@@ -22,25 +22,27 @@ import (
 
 // file is the cluster file as written. Zero values stand for the defaults.
 type file struct {
-	Name                  string            `yaml:"name,omitempty"`
-	Port                  int               `yaml:"port,omitempty"`
-	Nodes                 int               `yaml:"nodes,omitempty"`
-	Machines              []machineEntry    `yaml:"machines,omitempty"`
-	Shards                []shardEntry      `yaml:"shards,omitempty"`
-	Lanes                 []laneEntry       `yaml:"lanes,omitempty"`
-	WatchProgressInterval time.Duration     `yaml:"watch_progress_interval,omitempty"`
-	EtcdPrefix            string            `yaml:"etcd_prefix,omitempty"`
-	MaxRequest            size              `yaml:"max_request,omitempty"`
-	DisksNeverRolledBack  bool              `yaml:"disks_never_rolled_back,omitempty"`
-	HealAfter             time.Duration     `yaml:"heal_after,omitempty"`
-	TLS                   *trust.Config     `yaml:"tls,omitempty"`
-	Admission             access.Config     `yaml:"admission,omitempty"`
-	ID                    string            `yaml:"id,omitempty"`
-	Generation            int               `yaml:"generation,omitempty"`
-	Removed               []string          `yaml:"removed,omitempty"`
-	Placement             map[string]string `yaml:"placement,omitempty"`
-	Members               map[string]uint64 `yaml:"members,omitempty"` // see members.go
-	Moving                moving            `yaml:"moving,omitempty"`
+	Name                  string              `yaml:"name,omitempty"`
+	Port                  int                 `yaml:"port,omitempty"`
+	Nodes                 int                 `yaml:"nodes,omitempty"`
+	Machines              []machineEntry      `yaml:"machines,omitempty"`
+	Shards                []shardEntry        `yaml:"shards,omitempty"`
+	Lanes                 []laneEntry         `yaml:"lanes,omitempty"`
+	WatchProgressInterval time.Duration       `yaml:"watch_progress_interval,omitempty"`
+	EtcdPrefix            string              `yaml:"etcd_prefix,omitempty"`
+	MaxRequest            size                `yaml:"max_request,omitempty"`
+	DisksNeverRolledBack  bool                `yaml:"disks_never_rolled_back,omitempty"`
+	HealAfter             time.Duration       `yaml:"heal_after,omitempty"`
+	TLS                   *trust.Config       `yaml:"tls,omitempty"`
+	Admission             access.Config       `yaml:"admission,omitempty"`
+	ID                    string              `yaml:"id,omitempty"`
+	Generation            int                 `yaml:"generation,omitempty"`
+	Removed               []string            `yaml:"removed,omitempty"`
+	Placement             map[string]string   `yaml:"placement,omitempty"`
+	Members               map[string]uint64   `yaml:"members,omitempty"` // see members.go
+	Moving                moving              `yaml:"moving,omitempty"`
+	Editions              map[string]uint64   `yaml:"editions,omitempty"` // see editions.go
+	Outgoing              map[string]outgoing `yaml:"outgoing,omitempty"`
 }
 
 type machineEntry struct {

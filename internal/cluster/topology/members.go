@@ -239,7 +239,12 @@ func (c *Cluster) Arrived() (*Cluster, error) {
 
 // Beside returns c as the target of a change to a running cluster. A replica that moves runs beside its old self, so it
 // gets other ports if that has them, as it may where machines share a host. One whose move is called off gets its own back.
+// So do new stripes run beside the old ones.
 func (c *Cluster) Beside(running *Cluster) (*Cluster, error) {
+	c, err := c.withEditionsOf(running)
+	if err != nil {
+		return nil, err
+	}
 	s := &source{file: c.file, reserved: running.Addresses()}
 	s.Placement, s.Moving = maps.Clone(s.Placement), moving{}
 	held := map[string]bool{}

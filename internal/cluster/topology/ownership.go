@@ -27,7 +27,7 @@ func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 		o.Ranges[len(o.Ranges)-1].End = end
 	}
 	if s.Whole != nil {
-		o.Part = fmt.Sprintf("stripe %d of %d", s.Stripe, len(s.Whole.Stripes))
+		o.Part = fmt.Sprintf("stripe %d of %d", s.Stripe, s.Edition.Stripes)
 	}
 	return o
 }

@@ -11,6 +11,7 @@ type group struct {
 	class      Class
 	replicas   bool
 	whole      *Shard // if the replicas are a stripe's
+	edition    uint64 // of that stripe
 	orders     int    // the stripes whose ordering group it is
 	candidates []*Machine
 	members    []member
@@ -163,7 +164,7 @@ func (p *placer) placeRest(g *group) {
 	if open == nil {
 		return
 	}
-	if p.isNew && g.whole != nil && len(open) == len(g.members) {
+	if g.whole != nil && (p.isNew || g.edition > 0) && len(open) == len(g.members) {
 		among = p.emptiestSet(g)
 	}
 	chosen := p.choose(g, among)

@@ -43,7 +43,8 @@ func (b *builder) index() error {
 		c.atHost[p.Machine.Host] = append(c.atHost[p.Machine.Host], p)
 	}
 	for _, s := range c.Shards {
-		s.StripesPerMachine = s.countStripesPerMachine()
+		countStripesPerMachine(s.Stripes)
+		countStripesPerMachine(s.Spares)
 	}
 	return nil
 }

@@ -148,7 +148,7 @@ func (b *builder) addEntry(at path, e shardEntry) error {
 		return b.errorf(b.blame(at), "the shard %s needs a machine for each of its %d replicas, and has %d", e.Name, count, len(machines))
 	}
 	b.addShard(shard, count, machines)
-	return b.addStripes(at, shard, cmp.Or(e.Stripes, min(b.defaultStripes(e, shard), maxStripes)), machines)
+	return b.addEditions(at, shard, cmp.Or(e.Stripes, min(b.defaultStripes(e, shard), maxStripes)), machines)
 }
 
 // blame returns the path of a shard's replica count, or of the machines if the shard is implied.
@@ -173,7 +173,7 @@ func replicaID(group string, n int) string { return fmt.Sprintf("%s-%d", group, 
 
 func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
 	shard.candidates, shard.members = machines, new(atomic.Pointer[[]*Replica])
-	g := &group{class: shard.Class, replicas: true, whole: shard.Whole, candidates: machines}
+	g := &group{class: shard.Class, replicas: true, whole: shard.Whole, edition: shard.Edition.Number, candidates: machines}
 	for n := 1; n <= replicas; n++ {
 		r := &Replica{ID: replicaID(shard.Name, n), RaftID: uint64(n), Shard: shard}
 		shard.Replicas = append(shard.Replicas, r)

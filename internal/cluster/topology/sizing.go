@@ -89,7 +89,7 @@ func (b *builder) nodes() int {
 
 func (b *builder) defaultStripes(e shardEntry, shard *Shard) (stripes int) {
 	if b.Placement[replicaID(shard.Name, 1)] != "" {
-		for b.Placement[replicaID(stripeName(shard, stripes), 1)] != "" {
+		for b.Placement[replicaID(stripeName(shard, b.Editions[shard.Name], stripes), 1)] != "" {
 			stripes++
 		}
 		return stripes

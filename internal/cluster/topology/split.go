@@ -94,7 +94,7 @@ func (b *builder) prepareCutover(at path, owners map[string]*Shard) error {
 		return err
 	}
 	switch holder := c.Owner([]byte(prefix)); {
-	case len(holder.Stripes) > 0:
+	case len(holder.Groups()) > 1:
 		return b.errorf(at, "the keys under %s are spread over the stripes of %s, and a split takes keys from one Raft group", prefix, holder.Name)
 	case slices.Equal(holder.Prefixes, to.Prefixes):
 		return b.errorf(at, "%s has the shard %s to itself already", prefix, holder.Name)
@@ -128,6 +128,9 @@ func (b *builder) checkSplit(at path, e shardEntry) error {
 func (c *Cluster) checkSplitStep(before *Cluster, shard, old *Shard) error {
 	pushed := c.Generation > before.Generation
 	switch {
+	case old == nil && shard.IsSpare() && pushed:
+	case old == nil && shard.Whole != nil:
+		return errStripes(before.Shard(shard.Whole.Name))
 	case old == nil && (shard.Split != Copying || !pushed):
 		return fmt.Errorf("the new shard %s would strand the keys under %s, which the shard %s holds (`keyspace split` can move them)",
 			shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Name)

@@ -2,14 +2,15 @@ package topology
 
 import (
 	"fmt"
+	"slices"
 
-	"github.com/cespare/xxhash/v2"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const maxStripes = 1024
 
-// StripeOf returns the stripe that holds a key. Stored keys depend on it, so the hash can never change.
-func StripeOf(key []byte, stripes int) int { return int(xxhash.Sum64(key) % uint64(stripes)) }
+// StripeOf returns the stripe that holds a key.
+func StripeOf(key []byte, stripes int) int { return shardapi.StripeOf(key, stripes) }
 
 // Served returns the shard that clients see: the one that s is a stripe of, or else s.
 func (s *Shard) Served() *Shard {
@@ -19,8 +20,16 @@ func (s *Shard) Served() *Shard {
 	return s
 }
 
-// Groups returns the shard's Raft groups: itself, and then any stripes.
-func (s *Shard) Groups() []*Shard { return append([]*Shard{s}, s.Stripes...) }
+// Groups returns the shard's Raft groups: itself, and then any stripes and spares.
+func (s *Shard) Groups() []*Shard { return slices.Concat([]*Shard{s}, s.Stripes, s.Spares) }
+
+// KeyGroups returns the groups that have the shard's keys: its stripes, or else itself.
+func (s *Shard) KeyGroups() []*Shard {
+	if len(s.Stripes) == 0 {
+		return []*Shard{s}
+	}
+	return s.Stripes
+}
 
 // Served returns the shards that clients see, which leaves out stripes.
 func (c *Cluster) Served() (shards []*Shard) {
@@ -32,31 +41,38 @@ func (c *Cluster) Served() (shards []*Shard) {
 	return shards
 }
 
-func stripeName(whole *Shard, i int) string { return fmt.Sprintf("%s-s%d", whole.Name, i) }
+func stripeName(whole *Shard, edition uint64, i int) string {
+	if edition == 0 {
+		return fmt.Sprintf("%s-s%d", whole.Name, i)
+	}
+	return fmt.Sprintf("%s-e%d-s%d", whole.Name, edition, i)
+}
 
-// addStripes makes whole the ordering group of so many stripes, unless that is one.
-func (b *builder) addStripes(at path, whole *Shard, stripes int, machines []*Machine) error {
-	b.groups[len(b.groups)-1].orders = stripes
-	for i := 0; stripes > 1 && i < stripes; i++ {
+func (b *builder) addStripes(at path, whole *Shard, edition shardapi.Edition, machines []*Machine) (added []*Shard, err error) {
+	stripes := edition.Stripes
+	for i := range stripes {
 		stripe := &Shard{
-			Name: stripeName(whole, i), Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
+			Name: stripeName(whole, edition.Number, i), Edition: edition, Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
 			BudgetBytes: (whole.BudgetBytes + int64(stripes) - 1) / int64(stripes), Whole: whole, Stripe: i, etcdPrefix: whole.etcdPrefix,
 		}
 		if b.cluster.shards[stripe.Name] != nil {
-			return b.errorf(at.to("name"), "a shard has the name of the stripe %s", stripe.Name)
+			return nil, b.errorf(at.to("name"), "a shard has the name of the stripe %s", stripe.Name)
 		}
 		b.addShard(stripe, len(whole.Replicas), machines)
-		whole.Stripes = append(whole.Stripes, stripe)
+		added = append(added, stripe)
 	}
-	return nil
+	return added, nil
 }
 
-func (s *Shard) countStripesPerMachine() float64 {
+func countStripesPerMachine(stripes []*Shard) {
 	machines := map[*Machine]bool{}
-	for _, stripe := range s.Stripes {
+	for _, stripe := range stripes {
 		for _, r := range stripe.Replicas {
 			machines[r.Machine] = true
 		}
 	}
-	return max(1, float64(len(s.Stripes)*len(s.Replicas))/float64(max(len(machines), len(s.Replicas))))
+	for _, stripe := range stripes {
+		replicas := len(stripe.Whole.Replicas)
+		stripe.StripesPerMachine = max(1, float64(len(stripes)*replicas)/float64(max(len(machines), replicas)))
+	}
 }

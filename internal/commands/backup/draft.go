@@ -99,7 +99,14 @@ type Setting struct {
 
 // SettingOf asks a running cluster for its Setting.
 func SettingOf(ctx context.Context, client *adminapi.Client) (Setting, error) {
-	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()
+	cluster := client.Cluster
+	for _, shard := range cluster.Restriping() { // a restore has only the stripes that were saved
+		var err error
+		if cluster, err = cluster.WithOneEdition(shard.Name, false); err != nil {
+			return Setting{}, err
+		}
+	}
+	layout, err := cluster.WithAdmission(runningRules(ctx, client)).Encode()
 	return Setting{string(layout), client.Removals(ctx)}, err
 }
 

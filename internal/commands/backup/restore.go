@@ -123,6 +123,9 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		}
 		merged := manifest.mergePartitions(cluster)
 		group := cluster.Replica(id).Shard
+		if group.IsSpare() { // the layout is from the middle of a change of stripes, which begins anew
+			return replica.Found(cluster, id, dataDir)
+		}
 		runsOn := func(shard *topology.Shard) bool {
 			return rejoins && shard.From != nil && shard != group.Served() && shard.From != group.Served()
 		}

@@ -97,6 +97,9 @@ func TakeGroups(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	if err != nil {
 		return nil, err
 	}
+	if saved.Edition != shard.Edition.Number {
+		return nil, errors.New("its stripes have just changed: try again in a few seconds")
+	}
 	stripes, err := takeStripes(ctx, client, shard, saved.Revision, save)
 	return append([]Shard{saved}, stripes...), err
 }
@@ -178,7 +181,7 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 func owns(shard *topology.Shard) string {
 	switch keys := ownedKeys(shard); {
 	case shard.Whole != nil:
-		return fmt.Sprintf("%s%d of %d of %s", stripeOwns, shard.Stripe, len(shard.Whole.Stripes), keys)
+		return fmt.Sprintf("%s%d of %d of %s", stripeOwns, shard.Stripe, shard.Edition.Stripes, keys)
 	case len(shard.Stripes) > 0:
 		return fmt.Sprintf("%s%d stripes of %s", orderOwns, len(shard.Stripes), keys)
 	default:

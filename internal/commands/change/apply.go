@@ -84,7 +84,7 @@ func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o Appl
 
 // notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
 func (s *session) notes() []topology.Edit {
-	notes := []topology.Edit{topology.SetGeneration(s.cluster.Generation), topology.SetMembers(s.cluster)}
+	notes := []topology.Edit{topology.SetGeneration(s.cluster.Generation), topology.SetEditions(s.cluster), topology.SetMembers(s.cluster)}
 	if s.client.Trust != nil {
 		notes = append(notes, topology.SetRemoved(s.state.Removed))
 	}
@@ -109,7 +109,7 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 			s.say("%s will stop", p.ID)
 		}
 	}
-	objections := errors.Join(s.reviewBudgets(ctx, target), s.reviewEndpoints(ctx, target))
+	objections := errors.Join(s.reviewStripes(ctx, target), s.reviewBudgets(ctx, target), s.reviewEndpoints(ctx, target))
 	switch {
 	case objections == nil || ctx.Err() != nil:
 		return objections
@@ -148,8 +148,8 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 				return fmt.Errorf("%s is to run on %s, which does not answer: start `keyspace host` there, without --init", r.ID, r.Machine.Name)
 			}
 		}
-		if len(shard.Wanted) > len(s.cluster.Shard(shard.Name).Wanted) {
-			if err := s.checkVoting(ctx, s.cluster.Shard(shard.Name)); err != nil {
+		if old := s.cluster.Shard(shard.Name); old != nil && len(shard.Wanted) > len(old.Wanted) {
+			if err := s.checkVoting(ctx, old); err != nil {
 				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
 			}
 		}

@@ -56,6 +56,28 @@ func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster) e
 	return errors.Join(objections...)
 }
 
+// reviewStripes says which shards get other stripes, and objects if those would refuse writes from the start.
+func (s *session) reviewStripes(ctx context.Context, target *topology.Cluster) error {
+	sizes, err := s.sizes()
+	for _, shard := range target.Restriping() {
+		old := s.cluster.Shard(shard.Name)
+		if err != nil || old.Spares != nil {
+			continue
+		}
+		s.say("%s will go from `stripes: %d` to `stripes: %d`, and hold its keys twice meanwhile", shard.Name, len(old.KeyGroups()), len(shard.Spares))
+		if old.Stripes == nil {
+			s.say("a transaction on %s must then name one key and no range, as kube-apiserver's do", shard.Name)
+		}
+		used := s.usedBytes(ctx, old.KeyGroups()[0]) * int64(len(old.KeyGroups())) / int64(len(shard.Spares))
+		for _, stripe := range shard.Spares {
+			if budget := sizes.Budget(target, stripe); err == nil && refuses(stripe, budget, used) {
+				err = fmt.Errorf("%s would hold %s, and with a budget of %s it would refuse writes", stripe.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(budget)))
+			}
+		}
+	}
+	return err
+}
+
 // checkRoom objects to a new shard that its copy all but fills.
 func (s *session) checkRoom(ctx context.Context, shard *topology.Shard) error {
 	sizes, err := s.sizes()

@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/controller"
 	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -92,6 +93,7 @@ func (r *reign) run(ctx context.Context) {
 func (r *reign) begin(latest Copy) {
 	first := r.world.State == nil
 	r.world.State, r.world.File, r.world.Groups, r.since = latest.State, latest.Cluster, nil, time.Now()
+	r.world.Editions = nil
 	if first && !r.Whole {
 		r.Log.Info("this machine leads the catalog", "revision", latest.Revision)
 	}
@@ -157,7 +159,16 @@ func (r *reign) obey(ctx context.Context, orders []controller.Order) (taken bool
 func (r *reign) ask(ctx context.Context, d controller.Decision) {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	r.world.Groups = map[string]roster.Report{}
+	r.world.Groups, r.world.Editions = map[string]roster.Report{}, map[string]shardapi.Editions{}
+	for _, p := range d.Plans {
+		asking.Go(func() {
+			if editions, ok := r.plan(ctx, p); ok {
+				mu.Lock()
+				defer mu.Unlock()
+				r.world.Editions[p.Shard.Name] = editions
+			}
+		})
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(d.AskGroups))) {
 		asking.Go(func() {
 			_, report, _ := r.Client.Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader

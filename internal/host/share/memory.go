@@ -43,7 +43,7 @@ func weightOf(m topology.Process) weight {
 	if m.Kind == topology.RouterKind || m.Shard.Whole == nil {
 		return wholeWeight(m)
 	}
-	w, crowd := wholeWeight(m), m.Shard.Whole.StripesPerMachine
+	w, crowd := wholeWeight(m), m.Shard.StripesPerMachine
 	return weight{w.live / crowd, w.history / crowd}
 }
 

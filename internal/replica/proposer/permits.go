@@ -28,8 +28,15 @@ type Ordering struct {
 	TickIn func(time.Duration) // has Tick called after so long
 }
 
-// Order makes the Proposer that of a striped shard's ordering group.
-func (p *Proposer) Order(o Ordering) { p.permits = &permits{Ordering: o} }
+// Order makes the Proposer that of a striped shard's ordering group. A shard that gets its first stripes may be serving.
+func (p *Proposer) Order(o Ordering, now time.Duration) {
+	p.recalls.end()
+	p.permits = &permits{Ordering: o}
+	p.beginPermits(now)
+}
+
+// Orders reports whether Order has been called.
+func (p *Proposer) Orders() bool { return p.permits != nil }
 
 // permits is the ordering group's leader's side of the protocol at shardapi.Permit, during one reign.
 type permits struct {
@@ -87,7 +94,7 @@ func (p *Proposer) beginPermits(now time.Duration) {
 	for _, r := range k.holders {
 		r.holding = holding{}
 	}
-	if p.Order(k.Ordering); p.serving {
+	if p.permits = (&permits{Ordering: k.Ordering}); p.serving {
 		epoch, _ := k.State()
 		p.floor = shardapi.Permit{Epoch: epoch, Term: p.term}
 		p.raiseFloor(p.recalls.issue(now), now)

@@ -10,7 +10,7 @@ import (
 
 func TestHoldersThatKeepStallingCostFewerAndFewerFloors(t *testing.T) {
 	node, p, router, now := newLoneLeader(t).node, New(topology.Bulk.Policy()), &Router{Conn: deafConn{}}, time.Minute
-	p.Order(Ordering{State: func() (uint64, int64) { return 0, 1 }, TickIn: func(time.Duration) {}})
+	p.Order(Ordering{State: func() (uint64, int64) { return 0, 1 }, TickIn: func(time.Duration) {}}, 0)
 	p.SetRole(node.Term(), true, now)
 	floorAfter := func() time.Duration {
 		p.Released(node, router, shardapi.Release{Keeps: true}, now)

@@ -166,8 +166,8 @@ func (s *Store) doChores(commands int) {
 		s.db.Settle()
 		s.dictionaries.dropUnused()
 	}
-	unfinished := s.reclaim(budget, commands > 0)
-	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
+	dropping, unfinished := s.ordering.dropOwnKeys(), s.reclaim(budget, commands > 0)
+	s.behind.Store(dropping || unfinished || expiring && s.leases.anyDue(s.clock))
 }
 
 // An outcome is what a session remembers of a command. With the command itself
@@ -186,6 +186,9 @@ func (s *Store) runOnce(c *shardapi.Command) outcome {
 	if c.Op == shardapi.OpOpenSession {
 		s.sessions.open(c.Session, s.clock).raiseFloor(c)
 		return outcome{revision: s.revision}
+	}
+	if s.standing == mirrors && c.Op != shardapi.OpMirror { // which its session must not remember
+		return outcome{code: shardapi.Resend}
 	}
 	session := s.sessions.use(c.Session, s.clock)
 	if session == nil {
@@ -208,8 +211,8 @@ func isKeyValueWrite(op shardapi.Op) bool {
 }
 
 func (s *Store) run(c *shardapi.Command) (o outcome) {
-	if s.ordering.ledgers != nil && usesKeys(c.Op) {
-		return outcome{code: shardapi.AcrossStripes, revision: s.revision}
+	if code := s.refusalOfWrite(c); code != shardapi.OK {
+		return outcome{code: code, revision: s.revision}
 	}
 	if code := s.moves.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
 		return outcome{code: code, revision: s.revision}
@@ -224,6 +227,12 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.comparison.run(c, s.position, &s.leases)
 	case shardapi.OpReport:
 		o.code = s.ordering.takeReport(c.Body)
+	case shardapi.OpPlanEdition:
+		o.code = s.ordering.planEdition(c.Body)
+	case shardapi.OpNoteMirror:
+		o.code = s.ordering.noteMirror(c.Body)
+	case shardapi.OpMirror:
+		o.code = s.takeMirrorStep(c.Body)
 	case shardapi.OpRaiseFloor:
 		o.code = s.ordering.raiseFloor(c.Body)
 	case shardapi.OpExclude:

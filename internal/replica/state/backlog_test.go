@@ -47,7 +47,7 @@ func TestLongRangeDeletesDoNotPileUp(t *testing.T) {
 
 func TestASurvivorHoldsAllThatADirectiveProves(t *testing.T) {
 	s := newStripedShard(t, 1)
-	leader, survivor := s.stripes[0], NewStripe(0)
+	leader, survivor := s.stripes[0], NewStripe(shardapi.Edition{}, 0)
 	defer survivor.Close()
 	var log []*raftpb.Entry
 	for i := range uint64(5) {

@@ -21,6 +21,7 @@ type keys struct {
 type position struct {
 	version  version.Number // by which entries run
 	epoch    uint64
+	standing standing
 	clock    time.Duration
 	revision int64
 	// Reads below compacted fail. History is kept from an earlier revision for a

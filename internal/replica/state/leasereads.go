@@ -104,7 +104,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	// A lease is never reported at its full TTL: some time has passed that the clock has not yet shown.
 	x.out = etcdwire.AppendInt(x.out, 3, int64(max(l.deadline-x.clock-1, 0)/time.Second))
 	x.out = etcdwire.AppendInt(x.out, 4, l.ttl)
-	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 {
+	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 || x.standing != holdsKeys {
 		return shardapi.OK
 	}
 	revision, _ := etcdwire.Int(body, shardapi.KeysAtField)

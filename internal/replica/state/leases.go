@@ -134,6 +134,9 @@ func (ls *leases) end(l lease) int64 {
 	case l.closed:
 		return 0
 	case ls.ordering.ledgers != nil:
+		if ls.db.HasKeys(l.id) { // from before it had stripes
+			ls.db.DeleteLeased(l.id, ls.revision+1)
+		}
 		ls.ordering.announceLeaseEnd(l.id)
 		return 0
 	}

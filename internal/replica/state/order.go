@@ -26,8 +26,9 @@ type ordering struct {
 	guard  *guard
 
 	ledgers []ledger // by stripe
-	floors  floors
-	term    uint64 // of the entry that is being applied
+	editions
+	floors floors
+	term   uint64 // of the entry that is being applied
 	// announced, unless nil, has an epoch and term in which no ledger lacks its era. It only saves looking at them all.
 	announced *shardapi.Era
 }
@@ -66,19 +67,15 @@ type ledger struct {
 	owedLeases map[int64]int64 // TTL by ID
 }
 
-// NewOrder returns the empty ordering group of a shard with so many stripes.
-func NewOrder(stripes int) *Store {
+// NewOrder returns the empty ordering group of an edition's stripes.
+func NewOrder(edition shardapi.Edition) *Store {
 	s := New()
-	s.becomeOrder(make([]ledger, stripes))
+	_ = s.change(func() { s.ordering.serve(edition.Number, make([]ledger, edition.Stripes)) }) // it is not closed
 	return s
 }
 
-func (s *Store) becomeOrder(ledgers []ledger) {
-	s.ordering.ledgers, s.leases.began = ledgers, s.ordering.announceLease
-}
-
-// Orders returns the number of stripes that the store orders, which is 0 unless it is an ordering group's.
-func (s *Store) Orders() int { return len(s.ordering.ledgers) }
+// Orders reports whether the store is an ordering group's. It never blocks.
+func (s *Store) Orders() bool { return !s.ofStripe && s.stats.Load().Edition.Stripes > 0 }
 
 func cloneLedgers(ledgers []ledger) []ledger {
 	ledgers = slices.Clone(ledgers)
@@ -145,20 +142,28 @@ func usesKeys(op shardapi.Op) bool {
 	}
 }
 
-func (o *ordering) parseReport(body []byte) (shardapi.Report, *ledger) {
-	r, err := shardapi.ParseReport(body)
-	if err != nil || r.Stripe < 0 || r.Stripe >= len(o.ledgers) {
-		return r, nil
+func (l *ledger) dropLogged(number uint64) {
+	for len(l.queue) > 0 && l.queue[0].Number <= number {
+		l.queue = l.queue[1:]
 	}
-	return r, &o.ledgers[r.Stripe]
 }
 
 // takeReport gives the next revisions to the entries that a stripe has committed since its last report.
 func (o *ordering) takeReport(body []byte) shardapi.Code {
-	r, l := o.parseReport(body)
+	r, err := shardapi.ParseReport(body)
+	if err != nil {
+		return shardapi.Malformed
+	}
+	o.takeUpEdition(r.Edition)
+	l := o.ledgerOf(&r)
 	switch {
 	case l == nil:
 		return shardapi.Malformed
+	case r.Edition.Number != o.serving && r.Epoch != l.epoch:
+		return shardapi.StripeAway
+	case r.Edition.Number != o.serving:
+		l.dropLogged(r.Logged)
+		return shardapi.OK
 	case r.Epoch > l.epoch:
 		o.announced = nil
 		if code := o.takeClaim(l, r); code != shardapi.OK {
@@ -168,17 +173,15 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 		return shardapi.StripeAway
 	}
 	defer func() {
-		if o.lacksEra(l) {
+		if o.noteOpened(); o.lacksEra(l) {
 			o.announced = nil
 		}
 	}()
 	l.heardAt, l.keepsPast, l.dated = o.clock, !r.Unclaimed, !r.Undated
 	l.forget(r.Everywhere)
-	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
-		l.queue = l.queue[1:]
-	}
+	l.dropLogged(r.Logged)
 	o.payOwed(l)
-	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision {
+	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision && !o.feedsMirrors() {
 		o.compactTo(r.Compact)
 	}
 	if r.Unpermitted {
@@ -306,8 +309,9 @@ func (o *ordering) owes(l *ledger) bool {
 // appendDirectives answers a Report.
 func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	s := x.store
-	r, l := s.ordering.parseReport(report)
-	if l == nil {
+	r, err := shardapi.ParseReport(report)
+	l := s.ordering.ledgerOf(&r)
+	if err != nil || l == nil {
 		return shardapi.Malformed
 	}
 	if l.orphaned {
@@ -317,9 +321,11 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	if len(list) > 0 && r.Done >= list[0].Number {
 		list = list[min(r.Done-list[0].Number+1, uint64(len(list))):]
 	}
-	x.out = shardapi.Directives{
-		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted, Owed: s.ordering.owes(l),
-	}.Append(x.out)
+	d := shardapi.Directives{List: list, Epoch: l.epoch, Issued: l.issued, Compacted: -1}
+	if r.Edition.Number == s.ordering.serving {
+		d.Revision, d.Compacted, d.Owed = s.revision, s.compacted, s.ordering.owes(l)
+	}
+	x.out = d.Append(x.out)
 	return shardapi.OK
 }
 
@@ -328,7 +334,7 @@ func (x *execution) appendFrontier() shardapi.Code {
 	if o.ledgers == nil {
 		return shardapi.Malformed
 	}
-	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(o.ledgers)), Terms: make([]uint64, len(o.ledgers))}
+	f := shardapi.Frontier{Edition: o.serving, Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(o.ledgers)), Terms: make([]uint64, len(o.ledgers))}
 	for i := range o.ledgers {
 		l := &o.ledgers[i]
 		floorLogged := l.floor.number <= l.issued-uint64(len(l.queue))

@@ -149,8 +149,8 @@ func (x *execution) reserve(bytes int64) {
 }
 
 func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
-	if x.store.ordering.ledgers != nil && usesKeys(op) {
-		return shardapi.AcrossStripes
+	if code := x.refusalOfRead(op); code != shardapi.OK {
+		return code
 	}
 	if x.store.moves.guard.refusesLeaseRead(op, body) {
 		return shardapi.Fenced
@@ -162,6 +162,10 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.appendDirectives(body)
 	case shardapi.OpFrontier:
 		return x.appendFrontier()
+	case shardapi.OpEditions:
+		return x.appendEditions()
+	case shardapi.OpMirrorRead:
+		return x.readForMirror(body)
 	case shardapi.OpMeasure:
 		return x.measureRange(body)
 	case shardapi.OpLookUp:

@@ -30,10 +30,10 @@ type loneStripe struct {
 }
 
 func newStripedShard(t *testing.T, stripes int) *stripedShard {
-	s := &stripedShard{shard: &shard{TB: t, Store: NewOrder(stripes)}}
+	s := &stripedShard{shard: &shard{TB: t, Store: NewOrder(shardapi.Edition{Stripes: stripes})}}
 	t.Cleanup(func() { s.Close() })
 	for i := range stripes {
-		st := &loneStripe{shard: &shard{TB: t, Store: NewStripe(i)}}
+		st := &loneStripe{shard: &shard{TB: t, Store: NewStripe(shardapi.Edition{}, i)}}
 		t.Cleanup(func() { st.Close() })
 		s.stripes = append(s.stripes, st)
 	}
@@ -204,7 +204,7 @@ func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {
 			s.grant(1, 60, shardapi.OK)
 			s.write(0, "a", 1)
 			s.write(1, "b", 1)
-			s.recoverOrder((&shard{TB: s.TB, Store: NewOrder(2)}).disk())
+			s.recoverOrder((&shard{TB: s.TB, Store: NewOrder(shardapi.Edition{Stripes: 2})}).disk())
 		}},
 		"a range delete between a stripe's writes": {want: "after[]", play: func(s *stripedShard) {
 			st := s.stripes[0]

@@ -132,6 +132,9 @@ func (s *Store) leasesAt(m Moment) (leases, error) {
 // List yields a range's keys with their plain values, in order within each group. Call Finish first.
 func (r *Replay) List(keys shardapi.KeyRange, yield func(etcdwire.KeyValue)) error {
 	for _, s := range r.groups {
+		if s.Orders() {
+			continue // it may still have keys from before its stripes
+		}
 		x := s.beginRead(nil)
 		x.reader.Scan(keys, mvcc.At(s.revision), func(v *mvcc.Version) bool {
 			kv := v.KeyValue()

@@ -224,6 +224,9 @@ func (rs *restoration) finish() bool {
 		return false
 	}
 	s.db.RetiredBytes = s.timeline.retired
+	if s.stripe != nil && s.stripe.place.Steps > 0 && s.stripe.done == 0 {
+		return true // a mirror's first directive brings its leases
+	}
 	for id := range s.db.Leases {
 		if _, ok := s.leases.get(id); !ok && !s.moves.guard.sparesAny() {
 			return false

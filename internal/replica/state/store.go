@@ -47,6 +47,7 @@ type Stats struct {
 	Sealed          bool  // it needs an OpLiftSeals
 	Clock           time.Duration
 	Epoch           uint64
+	Edition         shardapi.Edition    // that it is a stripe of, or orders
 	Owned           *shardapi.Ownership // nil until a leader has recorded which keys the shard owns
 	MoveState       shardapi.MoveState
 	Version         version.Number    // in force
@@ -129,12 +130,12 @@ func (s *Store) Behind() bool {
 }
 
 func (s *Store) statsLocked() *Stats {
-	leaseBytes := int64(LeaseBytes)
+	leaseBytes, edition := int64(LeaseBytes), s.ordering.edition()
 	if s.stripe != nil {
-		leaseBytes = StripeLeaseBytes
+		leaseBytes, edition = StripeLeaseBytes, s.stripe.edition
 	}
 	return &Stats{
-		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
+		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),

@@ -49,7 +49,8 @@ func (s *Store) becomeStripe(records stripeRecords) {
 
 // stripeRecords is what a snapshot holds of a stripe. Its lists are only appended to and cut at the front, so they may be shared.
 type stripeRecords struct {
-	number       int
+	number int
+	mirroring
 	held, ran    shardapi.Mark
 	waiting      []heldEntry               // after ran, through held
 	permitted    []shardapi.PermittedEntry // those of them that have a permit
@@ -89,9 +90,10 @@ type heldEntry struct {
 // Progress describes a stripe after some Hold or Learn.
 type Progress struct {
 	shardapi.Report
-	AwaitsOrder bool          // it has begun an epoch, and has had no directive since
-	Outdated    chan struct{} // closed when there is a newer one
-	revision    int64
+	AwaitsOrder    bool          // it has begun an epoch, and has had no directive since
+	Outdated       chan struct{} // closed when there is a newer one
+	revision, kept int64
+	standing       standing
 	hindsight
 	backlog
 	stripeRecords
@@ -101,9 +103,17 @@ type Progress struct {
 type Answerer func(index uint64) (answer func(i int, r shardapi.Reply), finish func())
 
 // NewStripe returns the empty store of a stripe.
-func NewStripe(number int) *Store {
+func NewStripe(edition shardapi.Edition, number int) *Store {
+	return newStripe(edition, number, holdsKeys)
+}
+
+func newStripe(edition shardapi.Edition, number int, first standing) *Store {
+	if edition.Number == 0 {
+		edition.Stripes = 0 // as in its snapshots and reports
+	}
 	s := New()
-	s.becomeStripe(stripeRecords{number: number})
+	s.becomeStripe(stripeRecords{number: number, mirroring: mirroring{edition: edition}})
+	_ = s.change(func() { s.standing = first }) // it is not closed
 	s.stripe.publishProgress()
 	return s
 }
@@ -118,9 +128,9 @@ func (s *Store) Progress() *Progress {
 
 func (st *stripe) publishProgress() {
 	old := st.progress.Swap(&Progress{
-		Report:      shardapi.Report{Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, Entries: st.permitted},
+		Report:      shardapi.Report{Edition: st.edition, Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, Entries: st.permitted},
 		AwaitsOrder: st.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: st.revision, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
+		Outdated:    make(chan struct{}), revision: st.revision, kept: st.kept, standing: st.standing, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -179,6 +189,9 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	if epoch > s.epoch && st.held != st.ran {
 		st.epochs = append(st.epochs, shardapi.EpochEnd{Epoch: s.epoch, Last: st.held})
 	}
+	if st.standing == mirrors {
+		slots = 0
+	}
 	before := st.held
 	if st.held = (shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}); !permit.IsZero() {
 		st.permitted = append(st.permitted, shardapi.PermittedEntry{Before: before, At: st.held, Permit: permit})
@@ -186,9 +199,11 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	st.keep(heldEntry{st.held, r.Rest()})
 	if epoch > s.epoch {
 		st.epochBegan = st.done
-		return s.change(func() { s.epoch = epoch })
+		if err := s.change(func() { s.epoch = epoch }); err != nil {
+			return err
+		}
 	}
-	return nil
+	return st.runUnordered(answerer)
 }
 
 func (st *stripe) keep(e heldEntry) {
@@ -239,7 +254,7 @@ func (p *Progress) Knows(d shardapi.Directives) bool {
 
 // Learn follows the ordering group's directives as far as the entries that it holds allow.
 func (s *Store) Learn(d shardapi.Directives, answerer Answerer) error {
-	if d.Epoch != s.epoch {
+	if d.Epoch != s.epoch || s.standing == mirrors {
 		return nil
 	}
 	defer s.stripe.publishProgress()
@@ -283,6 +298,8 @@ func (st *stripe) obey(d *shardapi.Directive, answerer Answerer) error {
 	case d.Kind == shardapi.BeginEra:
 		st.enterEra(*d.Era)
 		return nil
+	case d.Kind == shardapi.Retire:
+		return st.retire(d, answerer)
 	case d.Revision < st.revision || d.Revision == st.revision && d.Kind != shardapi.RunEntries:
 		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, st.revision)
 	case d.Kind == shardapi.RunEntries:

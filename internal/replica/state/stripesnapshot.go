@@ -17,40 +17,47 @@ const (
 	stripeRecord    byte = iota + 40
 	heldEntryRecord      // of the stripe
 	ledgerRecord
-	directiveRecord  // of the last ledger, or else of the stripe
-	owedEndRecord    // of the last ledger
-	owedLeaseRecord  // of the last ledger
-	claimRecord      // of the last ledger; since format 4
-	exclusionRecord  // likewise
-	pastRecord       // likewise
-	skipRecord       // likewise
-	deletesRecord    // of the stripe; since format 4
-	absenceRecord    // likewise
-	epochEndRecord   // likewise
-	forgottenRecord  // likewise
-	datedRecord      // of the last ledger; since format 4
-	witnessedRecord  // likewise
-	datedLeaseRecord // in place of a leaseRecord; since format 4
-	lineageRecord    // of the stripe; since format 4
-	eraRecord        // of the last ledger; since format 4
-	permitRecord     // of the stripe; since format 5
-	floorRecord      // of the stripe, or else of the ordering group; likewise
-	toldFloorRecord  // of the last ledger; likewise
+	directiveRecord        // of the last ledger, or else of the stripe
+	owedEndRecord          // of the last ledger
+	owedLeaseRecord        // of the last ledger
+	claimRecord            // of the last ledger; since format 4
+	exclusionRecord        // likewise
+	pastRecord             // likewise
+	skipRecord             // likewise
+	deletesRecord          // of the stripe; since format 4
+	absenceRecord          // likewise
+	epochEndRecord         // likewise
+	forgottenRecord        // likewise
+	datedRecord            // of the last ledger; since format 4
+	witnessedRecord        // likewise
+	datedLeaseRecord       // in place of a leaseRecord; since format 4
+	lineageRecord          // of the stripe; since format 4
+	eraRecord              // of the last ledger; since format 4
+	permitRecord           // of the stripe; since format 5
+	floorRecord            // of the stripe, or else of the ordering group; likewise
+	toldFloorRecord        // of the last ledger; likewise
+	mirroringRecord        // of a stripe, unless it serves in edition 0; since format 5
+	editionsRecord         // of the shard's own group; likewise
+	mirrorNoteRecord       // likewise
+	retiredLedgerRecord    // likewise
+	retiredDirectiveRecord // of the last of those; likewise
 )
 
 func isStripingRecord(kind byte) bool {
-	return stripeRecord <= kind && kind <= toldFloorRecord && kind != datedLeaseRecord
+	return stripeRecord <= kind && kind <= retiredDirectiveRecord && kind != datedLeaseRecord
 }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
-	stripe  *stripeRecords
-	ledgers []ledger
-	floors  floors
+	stripe   *stripeRecords
+	ledgers  []ledger
+	floors   floors
+	editions editions
+	standing standing
 }
 
 func (s *Store) copyStriping() striping {
-	p := striping{ledgers: cloneLedgers(s.ordering.ledgers), floors: s.ordering.floors}
+	p := striping{ledgers: cloneLedgers(s.ordering.ledgers), floors: s.ordering.floors, editions: s.ordering.clone(), standing: s.standing}
 	if s.stripe != nil {
 		p.stripe = new(s.stripe.stripeRecords)
 	}
@@ -61,10 +68,15 @@ func (p striping) write(out *blockWriter) {
 	if p.stripe != nil {
 		p.stripe.write(out)
 	}
+	if p.stripe != nil && (p.stripe.edition.Number > 0 || p.standing == retired) {
+		out.record(mirroringRecord, int64(p.standing))
+		out.block = p.stripe.place.Append(p.stripe.edition.Append(out.block))
+	}
 	for i := range p.ledgers {
 		p.ledgers[i].write(out)
 	}
 	p.floors.write(out)
+	p.editions.write(out)
 }
 
 func (fs floors) write(out *blockWriter) {
@@ -184,6 +196,10 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		st.absences = append(st.absences, shardapi.ReadAbsence(r))
 	case kind == epochEndRecord && st != nil:
 		st.epochs = append(st.epochs, shardapi.ReadEpochEnd(r))
+	case kind == mirroringRecord && st != nil:
+		s.standing, st.edition, st.place = standing(r.Int()), shardapi.ReadEdition(r), shardapi.ReadMirrorPlace(r)
+	case kind >= editionsRecord && st == nil:
+		return s.ordering.readRecord(kind, r)
 	case kind == ledgerRecord && st == nil:
 		s.ordering.ledgers = append(s.ordering.ledgers, ledger{
 			epoch: r.Uint(), last: r.Int(), heardAt: time.Duration(r.Int()), orphaned: r.Int() != 0, issued: r.Uint(), ordered: shardapi.ReadMark(r),
@@ -243,7 +259,7 @@ func (p *past) read(r *codec.Reader) bool {
 // finishStriping reports whether the records agree with each other.
 func (s *Store) finishStriping() bool {
 	if s.ordering.ledgers != nil {
-		s.becomeOrder(s.ordering.ledgers)
+		s.ordering.serve(s.ordering.serving, s.ordering.ledgers)
 	}
 	st := s.stripe
 	if st == nil {

@@ -15,7 +15,7 @@ import (
 func BenchmarkOrderingASecond(b *testing.B) {
 	for _, stripes := range []int{16, 250, 1000} {
 		b.Run(fmt.Sprint(stripes), func(b *testing.B) {
-			s := &shard{TB: b, Store: NewOrder(stripes)}
+			s := &shard{TB: b, Store: NewOrder(shardapi.Edition{Stripes: stripes})}
 			defer s.Close()
 			var held shardapi.Mark
 			for b.Loop() {
@@ -54,7 +54,7 @@ func BenchmarkAStripesLeases(b *testing.B) {
 		runtime.ReadMemStats(&m)
 		return float64(m.HeapAlloc)
 	}
-	s := NewStripe(0)
+	s := NewStripe(shardapi.Edition{}, 0)
 	defer s.Close()
 	before := heap()
 	for b.Loop() {

@@ -49,7 +49,10 @@ func (s signal) send() {
 func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi.Frontier, shardapi.Reply) {
 	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpFrontier, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
 	f, err := shardapi.ParseFrontier(reply.Body)
-	if reply.Code == shardapi.OK && (err != nil || len(f.Last) != len(c.stripes)) {
+	if reply.Code == shardapi.OK && f.Edition > c.edition {
+		return f, shardapi.Reply{Code: shardapi.Restriped}
+	}
+	if reply.Code == shardapi.OK && (err != nil || f.Edition != c.edition || len(f.Last) != len(c.stripes)) {
 		return f, malformed
 	}
 	return f, reply

@@ -46,16 +46,28 @@ type Shard interface {
 
 // Connect returns a client of the shard in o. It calls connect for each of the shard's Raft groups, with that group's options.
 func Connect(o shardclient.Options, connect func(shardclient.Options) *shardclient.Client) Shard {
+	var serving Shard
 	if len(o.Shard.Stripes) == 0 {
-		return connect(o)
+		serving = connect(o)
+	} else {
+		serving = connectEdition(o, o.Shard.Stripes, connect)
 	}
+	if o.Shard.Spares == nil {
+		return serving
+	}
+	return newChanging(serving, connectEdition(o, o.Shard.Spares, connect))
+}
+
+func connectEdition(o shardclient.Options, groups []*topology.Shard, connect func(shardclient.Options) *shardclient.Client) *Client {
 	o.Docket = session.NewDocket(time.Now)
-	order, gap := connect(o), roundGap(o.Docket, o.Shard)
+	order := connect(o)
 	var stripes []Shard
-	for _, o.Shard = range o.Shard.Stripes {
+	for _, o.Shard = range groups {
 		stripes = append(stripes, connect(o))
 	}
-	return New(order, stripes, gap)
+	c := New(order, stripes, roundGap(o.Docket, groups[0]))
+	c.edition = groups[0].Edition.Number
+	return c
 }
 
 // ForCommand is Connect for an operator's command, which has no log.
@@ -65,8 +77,10 @@ func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.S
 
 // A Client talks to the groups of one striped shard. It is safe for concurrent use.
 type Client struct {
-	order   Shard
-	stripes []Shard
+	order    Shard
+	stripes  []Shard
+	edition  uint64
+	changing *Changing // nil unless another edition is to follow
 
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -80,7 +80,19 @@ func (d *deletion) describe(revision int64) shardapi.Reply {
 	ctx, cancel := d.context()
 	defer cancel()
 	before := etcdwire.Op{Key: d.op.Key, End: d.op.End, Revision: revision - 1, CountOnly: !d.op.PrevKV}
-	l, outcome := d.client.listWhole(ctx, shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: revision, Bulk: d.op.PrevKV}, before, maxDeletedBytes)
+	var l listing
+	var outcome shardapi.Reply
+	client := d.client
+	list := func(ctx context.Context) shardapi.Reply {
+		l, outcome = client.listWhole(ctx, shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: revision, Bulk: d.op.PrevKV}, before, maxDeletedBytes)
+		return outcome
+	}
+	if changing := client.changing; changing == nil {
+		list(ctx)
+	} else if changing.tryOld(ctx, list).Code == shardapi.Restriped {
+		client = changing.next
+		list(ctx)
+	}
 	if outcome.Code != shardapi.OK {
 		return shardapi.Reply{Code: shardapi.Unknown}
 	}

@@ -25,7 +25,7 @@ const (
 
 // roundGap returns how far apart a router's rounds must begin.
 func roundGap(docket *session.Docket, shard *topology.Shard) func() time.Duration {
-	stripes := len(shard.Stripes)
+	stripes := shard.Edition.Stripes
 	most := shard.Class.Policy().GatherAcross(stripes)
 	return func() time.Duration { return min(time.Duration(stripes*(1+docket.Open()))*gapEach, most) }
 }
@@ -40,10 +40,10 @@ func (c *Client) askToSettle() settlement {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
 	f, reply := c.readFrontier(ctx, shardclient.Read{Linearizable: true})
-	if reply.Code != shardapi.OK {
-		return settlement{code: shardapi.NoLeader}
+	if reply.Code != shardapi.OK && reply.Code != shardapi.Restriped {
+		reply.Code = shardapi.NoLeader
 	}
-	return settlement{Frontier: f}
+	return settlement{f, reply.Code}
 }
 
 // A Round is a question to the ordering group. It serves the reads whose clients called before it had begun.

@@ -47,11 +47,9 @@ func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
 	p.proposer.Stripe(max(m.fellowStripes(), 1))
-	if m.process = p; m.shard != nil && m.world == m.shard.order {
-		p.proposer.Order(proposer.Ordering{
-			State:  func() (uint64, int64) { return p.store.Stats().Epoch, p.store.Stats().Revision },
-			TickIn: func(wait time.Duration) { p.later(wait, func() {}) },
-		})
+	m.process = p
+	if p.beginOrdering(); m.shard != nil && m.shard.edition > 0 {
+		p.later(0, p.feedMirror)
 	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
@@ -63,6 +61,15 @@ func startProcess(m *machine, log *wal.Log) {
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)
 	p.planSnapshot()
+}
+
+func (p *process) beginOrdering() {
+	if s := p.shard; s != nil && p.world == s.order && !p.proposer.Orders() && (len(s.stripes) > 0 || p.store.Orders()) {
+		p.proposer.Order(proposer.Ordering{
+			State:  func() (uint64, int64) { return p.store.Stats().Epoch, p.store.Stats().Revision },
+			TickIn: func(wait time.Duration) { p.later(wait, func() {}) },
+		}, p.monotonic())
+	}
 }
 
 // class is critical for the larger shards, as in a cluster.
@@ -233,7 +240,7 @@ func (p *process) planApply() {
 			stamped = stamped || len(e.Data) > 0
 		}
 		p.later(p.upTo(time.Millisecond), func() {
-			if stamped && !p.node.Serving() {
+			if p.beginOrdering(); stamped && !p.node.Serving() {
 				p.clock.Follow(p.store.Stats().Clock, p.readClock())
 			}
 			if p.applyJobs = p.applyJobs[1:]; len(p.applyJobs) > 0 {

@@ -24,7 +24,9 @@ func (s *stripedShard) playCatastrophe() {
 	c, w := &catastrophe{stripedShard: s}, s.order
 	s.historyEnded, s.leasing = true, true
 	laggard, whole := pick(w, w.machines...), w.chance(0.7)
-	if whole {
+	if s.laggard != nil {
+		laggard, whole = s.laggard, true
+	} else if whole {
 		laggard.cutPower()
 	}
 	c.strandWrites()

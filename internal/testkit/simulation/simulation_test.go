@@ -103,3 +103,8 @@ func TestReplicaThatCannotWriteCausesNoElection(t *testing.T) {
 	follower.diskStalled--
 	w.awaitRecovery()
 }
+
+func TestRestriping(t *testing.T) {
+	runSeeds(t, RunRestriping, "switched", "switched from no stripes", "change called off", "switch lost and recovered", "write passed on",
+		"mirror begun anew", "write in doubt", "write settled as absent", "lease expired", "snapshot received", "wiped disk")
+}

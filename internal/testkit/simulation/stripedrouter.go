@@ -128,6 +128,12 @@ func (s *stripedShard) get(key string, done func(shardapi.Reply)) {
 			return
 		}
 		f, number := parsed(shardapi.ParseFrontier(reply.Body)), s.number(stripe)
+		if f.Edition < s.edition { // a recovery has lost the switch
+			return
+		} else if f.Edition > s.edition {
+			done(shardapi.Reply{Code: shardapi.Restriped})
+			return
+		}
 		if f.Terms[number] == 0 || stripe.chance(0.2) {
 			stripe.askAll(get)
 			return

@@ -23,6 +23,9 @@ import (
 type stripedShard struct {
 	order     *world
 	stripes   []*world
+	edition   uint64
+	change    *restriping // nil unless this is one of two editions, which then has the history
+	laggard   *machine    // of the ordering group, if it is chosen already for a catastrophe
 	routers   []*stripedRouter
 	serial    int64         // of the last value or lease
 	cutOff    *world        // a stripe that does not reach the ordering group, or nil
@@ -83,16 +86,25 @@ func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 func (s *stripedShard) number(w *world) int { return slices.Index(s.stripes, w) }
 
 func (s *stripedShard) emptyState(w *world) *state.Store {
-	if w == s.order {
-		return state.NewOrder(len(s.stripes))
+	switch {
+	case len(s.stripes) == 0:
+		return state.New()
+	case w == s.order:
+		return state.NewOrder(s.asEdition())
+	case s.edition > 0:
+		return state.NewMirror(s.asEdition(), s.number(w))
 	}
-	return state.NewStripe(s.number(w))
+	return state.NewStripe(s.asEdition(), s.number(w))
+}
+
+func (s *stripedShard) asEdition() shardapi.Edition {
+	return shardapi.Edition{Number: s.edition, Stripes: len(s.stripes)}
 }
 
 func (s *stripedShard) groups() []*world { return append(slices.Clip(s.stripes), s.order) }
 
 func (s *stripedShard) stripeOf(key string) *world {
-	return s.stripes[topology.StripeOf([]byte(key), len(s.stripes))]
+	return s.holders()[topology.StripeOf([]byte(key), len(s.holders()))]
 }
 
 func (s *stripedShard) work() {
@@ -182,6 +194,9 @@ func (p *process) hold(data []byte, b *proposer.Batch) {
 		p.unanswered[p.applied.Index] = b.Keep()
 	}
 	must(p.store.Hold(p.applied.Index, p.applied.Term, data, p.answerHeld))
+	if p.mirrors() {
+		return
+	}
 	if p.node.Serving() {
 		p.askOrder(shardapi.OpReport, p.store.Progress().Report, func(shardapi.Directives) {})
 	} else if p.chance(0.2) {
@@ -216,8 +231,18 @@ func (p *process) readStripe(r request) {
 // checkApplied requires every replica of a stripe to have the same keys at a revision, however it came there.
 func (s *stripedShard) checkApplied(p *process) {
 	h, stats, number := &s.order.history, p.store.Stats(), s.number(p.world)
+	if p.mirrors() {
+		return
+	}
 	p.history.lastIndex, h.revision = max(p.history.lastIndex, p.applied.Index), max(h.revision, stats.Revision)
+	if s.change != nil && number < 0 {
+		s.change.compacted = max(s.change.compacted, stats.CompactRevision)
+	}
 	if stats.Incomplete || s.historyEnded {
+		return
+	}
+	if s.change != nil {
+		s.change.checkApplied(p)
 		return
 	}
 	if number < 0 {

@@ -17,7 +17,7 @@ const (
 
 // Reads that only an ordering group answers.
 const (
-	OpDirectives Op = iota + 100 // Report, of which only Stripe and Done count; replies with Directives
+	OpDirectives Op = iota + 100 // Report, of which only Edition, Stripe and Done count; replies with Directives
 	OpFrontier                   // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
 )
 
@@ -165,6 +165,7 @@ func ReadLineage(r *codec.Reader) Lineage {
 
 // A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
 type Report struct {
+	Edition   Edition // zero for edition 0
 	Stripe    int
 	Epoch     uint64
 	Held, Ran Mark
@@ -223,7 +224,7 @@ func (p Report) Append(b []byte) []byte {
 	case p.Claim == nil && p.Unpermitted:
 		return append(b, 0)
 	case p.Claim == nil:
-		return appendList(append(b, 1), p.Entries)
+		return p.appendEdition(appendList(append(b, 1), p.Entries))
 	}
 	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
 	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime || p.Claim.KeepsRevisions || !p.Unpermitted {
@@ -232,7 +233,14 @@ func (p Report) Append(b []byte) []byte {
 	if p.Unpermitted {
 		return b
 	}
-	return appendList(appendList(append(b, 1), p.Entries), p.Claim.Floors)
+	return p.appendEdition(appendList(appendList(append(b, 1), p.Entries), p.Claim.Floors))
+}
+
+func (p Report) appendEdition(b []byte) []byte {
+	if p.Edition.Number == 0 {
+		return b
+	}
+	return p.Edition.Append(b)
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -262,6 +270,9 @@ func ParseReport(b []byte) (Report, error) {
 	if p.Entries = readList(&r, ReadPermittedEntry); p.Claim != nil {
 		p.Claim.Floors = readList(&r, ReadFloor)
 	}
+	if r.Len() > 0 {
+		p.Edition = ReadEdition(&r)
+	}
 	return p, r.Err()
 }
 
@@ -280,7 +291,8 @@ const (
 	Witness                                // remember Absence; only in earlier releases' logs
 	BeginEra                               // remember Era
 	KeepFloor                              // remember Floor
-	lastDirective = KeepFloor
+	Retire                                 // the next edition has the revisions after Revision
+	lastDirective = Retire
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -458,6 +470,7 @@ func ParseLookup(b []byte) (Lookup, error) {
 
 // A Frontier says which stripes a reader of the shard's changes must hear from.
 type Frontier struct {
+	Edition             uint64
 	Revision, Compacted int64
 	Kept                int64   // changes before this revision can no longer be read
 	Last                []int64 // for each stripe, a revision after which it has no change through Revision
@@ -468,7 +481,7 @@ type Frontier struct {
 
 // Append appends the frontier's encoding to b.
 func (f Frontier) Append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, f.Revision), f.Compacted), f.Kept)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendUint(b, f.Edition), f.Revision), f.Compacted), f.Kept)
 	b = codec.AppendUint(b, uint64(len(f.Last)))
 	for i, last := range f.Last {
 		b = codec.AppendUint(codec.AppendInt(b, f.Revision-last), f.Terms[i])
@@ -479,7 +492,7 @@ func (f Frontier) Append(b []byte) []byte {
 // ParseFrontier decodes what Frontier.Append wrote.
 func ParseFrontier(b []byte) (Frontier, error) {
 	r := codec.NewReader(b)
-	f := Frontier{Revision: r.Int(), Compacted: r.Int(), Kept: r.Int()}
+	f := Frontier{Edition: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Kept: r.Int()}
 	f.Last = make([]int64, r.Count())
 	f.Terms = make([]uint64, len(f.Last))
 	for i := range f.Last {

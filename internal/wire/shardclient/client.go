@@ -89,8 +89,8 @@ func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	stripes := 0
-	if whole := o.Shard.Whole; whole != nil {
-		stripes = len(whole.Stripes)
+	if o.Shard.Whole != nil {
+		stripes = o.Shard.Edition.Stripes
 	}
 	c.writer = session.NewWriter(session.Options{
 		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, Heard: c.heard,

@@ -74,7 +74,7 @@ var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
 // pack returns nil for a write that goes as it is.
 func (c *Client) pack(w *session.Write) *session.Packed {
-	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpStep || len(w.Body) < packing.MinValueBytes {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpStep && w.Op != shardapi.OpMirror || len(w.Body) < packing.MinValueBytes {
 		return nil
 	}
 	_, d := c.currentDictionaries()
@@ -83,6 +83,9 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 	}
 	if w.Op == shardapi.OpStep {
 		return packLoad(d, w.Body)
+	}
+	if w.Op == shardapi.OpMirror {
+		return packMirrorStep(d, w.Body)
 	}
 	put := firstPut(w)
 	if len(put.Value) < packing.MinValueBytes {
@@ -119,12 +122,28 @@ func packLoad(d *packing.Dictionary, body []byte) *session.Packed {
 		return nil
 	}
 	load, err := shardapi.ParseLoad(step.Body)
-	kvs, kvsErr := etcdwire.ParseKeyValues(load.KVs)
-	if err != nil || kvsErr != nil {
+	if err != nil {
 		return nil
 	}
 	step.Body = shardapi.Load{Leases: load.Leases}.Append(nil)
-	p := &session.Packed{Body: step.Append(nil)}
+	return packKeyValues(d, step.Append(nil), load.KVs)
+}
+
+func packMirrorStep(d *packing.Dictionary, body []byte) *session.Packed {
+	step, err := shardapi.ParseMirrorStep(body)
+	if err != nil {
+		return nil
+	}
+	return packKeyValues(d, slices.Clone(body[:len(body)-len(step.KVs)]), step.KVs)
+}
+
+// packKeyValues returns a body that has them after its head.
+func packKeyValues(d *packing.Dictionary, head, plain []byte) *session.Packed {
+	kvs, err := etcdwire.ParseKeyValues(plain)
+	if err != nil {
+		return nil
+	}
+	p := &session.Packed{Body: head}
 	var value []byte
 	for _, kv := range kvs {
 		if value, kv.Packed = d.Pack(value[:0], kv.Key, kv.Value); kv.Packed {

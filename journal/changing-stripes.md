@@ -1,0 +1,55 @@
+# Changing stripes while the shard serves
+
+**Problem.** A key's stripe is its hash modulo the number of stripes, so that number could change only by a restore into a new cluster. That stops the control plane, and makes every client list again.
+The aim was a change with no gap, duplicate or relist, in which no write of a flood waits over 250 ms.
+
+## Options
+
+Only the last was built, so the others are judged by argument.
+
+| Option | For | Against |
+|---|---|---|
+| Slots, as first designed: a few move at a time, through a hidden staging area | Doubling copies only half the keys, needs little spare memory, and allows weights | The store would need keys that appear and vanish with no event, in its counted tree, digests and snapshots. Every read, watch, backup and recovery would need the map of its revision. A stripe recovered from an old survivor would claim slots that it had given away. It has no answer for a shard without stripes |
+| All new stripes, with the history left in the old ones | No hidden keys | Reads and watches still need two maps, and the old stripes must run until a compaction passes the switch |
+| **All new stripes, which copy the history too** | The hash, the store and recovery stay as they are. A router swaps one client for another, and any read can simply be repeated. A shard without stripes becomes its own ordering group | Every key is copied, and held twice meanwhile. All writes pause at one moment. There are no weights |
+
+`internal/wire/shardapi/editions.go` has the protocol. Three smaller choices:
+
+- **No freeze before the switch.** Writes wait as long either way, and one entry leaves nothing to undo. The price is that a group which loses its disks in the next moment takes a restore.
+- **A mirror reads only the sources that can have its keys,** which is one when the number doubles. The source filters, or else going from 1 to 16 would send the flood 16 times.
+- **Routers restart before and after,** as for a split. They then need no code to add groups while they run.
+
+## What the tests found
+
+`TestRestriping` runs real groups through a change, under the simulation's faults. It compares each new replica's keys and past with one history.
+
+- **A wrong design.** A mirror that met a revision too large for one entry began anew from the present. Its earlier note could still be on its way, and the shard then switched to an empty mirror.
+  Four of about 250 seeds failed: one lost history, and three never finished. A mirror now begins anew only once a compaction has passed it, which also voids its notes. After that, 1,200 seeds passed.
+- **A weak simulation.** Two planted bugs then each passed 150 seeds: switching without the oldest history, and answering `Restriped` before looking in the session.
+  So it now loses answers just before the switch, and has some mirrors begin from the present. They fail at seeds 0 and 10, and the real code passes 700 seeds.
+- **A forgotten restart.** In the first real run the routers kept their old file, since editions were not among the settings that restart one. The load could not finish.
+
+`TestMachinesChangeStripes` went from 1 to 2, 4 and 3 stripes on five machines with TLS, with up to two harmed at a time. Its record of 49,903 answered writes and 993 watches was clean.
+
+## How long writes wait
+
+The 250 ms are **not met** in any run so far, and no run has had the cores to show whether they can be. Each went from 2 to 4 stripes, as `scripts/restripe-drill.sh` does.
+Three supervisors and the generator shared four cores of a busy machine. Each line is one run, and no acknowledged write was lost or undelivered in any.
+
+| Events/s | Change during the flood | Write p99 | Slowest write | Not sent, since too many were under way |
+|---|---|---|---|---|
+| 15,000 | No | 94 ms | 178 ms | 0 |
+| 15,000 | Yes | 725 ms | 1,712 ms | 4% |
+| 5,000, on a machine so disturbed that leases took 309 ms | Yes | 569 ms | 758 ms | 2.5% |
+| 3,000 | Yes | 215 ms | 424 ms | 0 |
+
+At 15,000 the mirrors copied 215,000 revisions in 4 s, and the longest time without an answer was 78 ms. The worst seconds followed the switch. At 3,000 the slow seconds seem to be those in which processes started, as well as the switch.
+
+## What is left
+
+- Measure at full size on a quiet machine. A router's clients of the new stripes begin with no session and the least credit, which may be what follows the switch.
+- Budgets shrink during a change, other shards' too, since both editions claim memory. Events went from 1.8 GiB to 815 MiB in those runs. A shard that is over half full needs more machines in the same change.
+- A new stripe gets all TTL leases in one directive at the switch. With an hour's flood of them, that lengthens the pause. It was not measured.
+- New stripes are founded at the first cluster version. The next version must raise theirs, as `split` does.
+- The continuous backup could keep its chain, since the history is unbroken.
+- A shard that gets its first stripes stops recalling routers at the switch. A grant, Revoke or Compact that a router sent before it heard of that has no permit either, so if its client gives up, it could land after a read.
