@@ -30,6 +30,7 @@ Only the last was built, so the others are judged by argument.
 - **A forgotten restart.** In the first real run the routers kept their old file, since editions were not among the settings that restart one. The load could not finish.
 
 `TestMachinesChangeStripes` went from 1 to 2, 4 and 3 stripes on five machines with TLS, with up to two harmed at a time. Its record of 49,903 answered writes and 993 watches was clean.
+An independent check made five changes under power cuts, pauses, kills and cut links, and found no fault in 86,997 calls. It had no TTL leases or deletes.
 
 ## How long writes wait
 

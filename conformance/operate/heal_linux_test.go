@@ -157,3 +157,22 @@ func TestARouterFindsNewMembersThoughItsMachineGetsNoFile(t *testing.T) {
 		})
 	}
 }
+
+func TestAMachineIsHealedDuringAChangeOfStripes(t *testing.T) {
+	t.Parallel()
+	f := foundHealing(t, "[{name: default, stripes: 2}]", false)
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	put(t, client, "key", "old")
+	release := f.holdSwitch(client, 3)
+	victim := f.file().Default().Spares[0].Replicas[0].Machine.Name
+	f.stop(victim)
+	f.waitHealed(func(status adminapi.Status) bool { return runsOn(status, victim) == nil })
+	release()
+	f.awaitOperation()
+	f.change("apply")
+	if got := harness.Shard(f.waitReady(), "default").Stripes; got != 3 || strings.Contains(read(t, f.ConfigFile), "outgoing") {
+		t.Errorf("the shard has %d stripes, and the file is\n%s", got, read(t, f.ConfigFile))
+	}
+	expect(t, client, "key", "old")
+	f.change("check")
+}
