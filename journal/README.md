@@ -160,6 +160,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [checking-the-redesigns](checking-the-redesigns.md): It ran on parts, members, upgrades and the gateway.
 - [who-gets-in](who-gets-in.md): The gateway was read for what a caller could gain.
 - [a-new-operator](a-new-operator.md): A cluster was set up, healed and restored by the manual alone.
+- [checking-the-catalog-and-the-floor](checking-the-catalog-and-the-floor.md): It ran on the catalog, the floor and healing, with disks that lose unsynced writes.
 - [code-review](code-review.md): A write, a read and a watch event were followed through the code.
 - [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
