@@ -63,6 +63,6 @@ These are in `conformance/operate`. [The commands' entry](commands-on-the-catalo
 |---|---|
 | `AMachineThatIsRestoredAgainAfterAnApply`, `AMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext`, `AWipedMachineWhoseFileNamesNoLivingPeer` | They marked known bugs, and now require the right outcome |
 | `TheGenerationOfAnInterruptedCommandIsNotUsedAgain`, `AMachineWithAnotherFileOfTheSameGenerationIsOutvoted` | Deleted, since two files of one generation cannot be committed. `OnlyOneOfTwoChangesFromOneFileIsMade` checks that |
-| `AWipedMachineDoesNotJoinThose…`, now `…DoesNotServeForThoseThatARestoreLeftBehind` | Weaker. An empty machine cannot tell this case from the one above, so it copies data for whoever claims it. It must still serve no client |
+| `AWipedMachineDoesNotJoinThose…`, now `…DoesNotServeForThoseThatARestoreLeftBehind` | We weakened it to let the replica start, which [lost a write](bugs/an-abandoned-cluster-claims-an-empty-machine.md). Neither replica nor router may start now, and `…NamesNoLivingPeer` needs an `apply` |
 | `MachinesLeftBehindByARestoreDoNotTakeItOver` | A split was refused while they ran. Their routers must now stop |
 | `AnUpgradedMachineLearnsWhatItMissed…` | A new supervisor no longer learns from old ones, so the test upgrades those too |

@@ -196,18 +196,19 @@ func TestAWipedMachineWhoseFileNamesNoLivingPeer(t *testing.T) {
 	f.stopEach([]string{"b", "c"})
 	f.wipe("a")
 	f.startFrom(first, "a")
+	f.change("apply")
 	f.waitUntil("a's replica to be rebuilt", func() bool {
 		return !slices.ContainsFunc(harness.Shard(f.statusOn("d"), "default").Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() })
 	})
-	f.change("apply")
 	f.waitReady()
 }
 
-// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must serve no client.
+// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must serve no client and no router.
 func TestAWipedMachineDoesNotServeForThoseThatARestoreLeftBehind(t *testing.T) {
 	t.Parallel()
 	f := foundOneShard(t)
 	first, endpoint, saved := filepath.Join(t.TempDir(), "first.yaml"), routerOn(f.file(), "a"), filepath.Join(t.TempDir(), "backup")
+	replicas := f.file().Default().Replicas
 	write(t, first, read(t, f.ConfigFile))
 	run(t, f.Cluster, "backup", saved, "--config", first)
 	f.add("d", "e")
@@ -224,5 +225,6 @@ func TestAWipedMachineDoesNotServeForThoseThatARestoreLeftBehind(t *testing.T) {
 	f.wipe("a")
 	f.startEach([]string{"d", "e"})
 	f.start("a", "--config", first)
+	f.expectNeverStarts(replicas[slices.IndexFunc(replicas, func(r *topology.Replica) bool { return r.Machine.Name == "a" })].Address)
 	f.expectNeverStarts(endpoint)
 }

@@ -17,7 +17,8 @@ import (
 // Invariant: a directory that holds a restore's data never follows an earlier lineage, unless that has a quorum
 // and the same members, which makes it the restore of one machine beside a cluster that runs on.
 // A machine that has a lineage leaves it only for a later restore's. A new directory has nothing to go by but its own
-// file: it copies data for any lineage that claims it, and serves clients only for one that the file's machines belong to.
+// file: it runs processes only for a lineage that the file's machines belong to, or in which an operator applies.
+// Even a replica must wait, since the restored routers call its address and cannot tell whose history it has.
 
 // A source is what a founder's replicas came from.
 type source string

@@ -1,6 +1,6 @@
 # A machine with a new disk waits if its file names no living peer
 
-**Open. Found by** an independent test of the operator's tools. Two machines of three were replaced, and the third then lost its disk and started with its first file. It waited until an `apply`, as in the last release. Nothing was lost.
+**Found by** an independent test of the operator's tools. Two machines of three were replaced, and the third then lost its disk and started with its first file. It waited until an `apply`, as in the last release. Nothing was lost.
 
 **Cause.** It has nobody to ask, and a new directory takes no offer.
 
@@ -17,6 +17,6 @@ and its router gives the restored cluster's clients old values and takes writes 
 
 `status` used to advise only `--init` here, and now names `keyspace apply` first.
 
-**Test.** `TestAWipedMachineWhoseFileNamesNoLivingPeer`, marked as a known bug, is the first run. `TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind` is the second.
+**Test.** `TestAWipedMachineWhoseFileNamesNoLivingPeer` is the first run. `TestAWipedMachineDoesNotServeForThoseThatARestoreLeftBehind` is the second.
 
-**Fixed** by [the catalog](../the-catalog.md), whose leader claims the machine.
+**The wait stays.** [The catalog](../the-catalog.md) first let the machine's replicas start, which [lost a write](an-abandoned-cluster-claims-an-empty-machine.md).
