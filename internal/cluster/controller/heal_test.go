@@ -364,3 +364,23 @@ func TestAMachineThatJoinsGetsItsPart(t *testing.T) {
 		t.Error("it still runs", m.processes)
 	}
 }
+
+// Where a file gives no count of replicas, stripes or routers, its placement does.
+func TestHealingKeepsTheCountsThatAFileLeavesToItsPlacement(t *testing.T) {
+	for _, machines := range []int{4, 7} {
+		for victim := range machines {
+			t.Run(fmt.Sprintf("m%d of %d", victim, machines), func(t *testing.T) {
+				w := newWorld(t, 1, fmt.Sprintln("nodes: 100000\nheal_after:", healAfter)+layout(machines, "[leases, events, pods]"))
+				w.run(healAfter)
+				planned := len(w.placement())
+				w.machines[victim].kill()
+				w.run(2 * time.Second)
+				w.join("new", "z1")
+				w.run(2 * healed)
+				if w.expectWhole(); len(w.placement()) != planned {
+					t.Errorf("%d processes have become %v", planned, w.placement())
+				}
+			})
+		}
+	}
+}

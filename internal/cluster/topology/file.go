@@ -124,6 +124,8 @@ type source struct {
 	reserved []string
 	// dead machines are given only a process that is pinned to them, or that has no other place.
 	dead []string
+	// loose entries of the placement pin nothing. They stay in it, since it also gives the counts that the file leaves out.
+	loose Pins
 }
 
 // A path leads to a value: mapping keys as strings, list indexes as ints.

@@ -25,7 +25,7 @@ func (b *builder) readPins() (map[string]pin, error) {
 	pins := map[string]pin{}
 	for _, name := range slices.Sorted(maps.Keys(b.Placement)) {
 		p, err := b.readPin(path{"placement", name}, name, b.Placement[name])
-		if b.isSurplus(name) || b.isOfNoStripe(name) {
+		if b.isSurplus(name) || b.isOfNoStripe(name) || b.loose[name] != "" {
 			continue
 		} else if err != nil {
 			return nil, err

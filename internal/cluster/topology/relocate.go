@@ -55,7 +55,11 @@ var ErrNoMachine = errors.New("no other machine can take it")
 func (c *Cluster) Relocated(id string, pins Pins, unfit []string, kept []Pins) (*Cluster, error) {
 	s := &source{file: c.file, reserved: c.Addresses(), dead: unfit}
 	s.Placement, s.Moving = maps.Clone(s.Placement), moving{}
-	c.repin(s.Placement, id, pins)
+	if pins == nil {
+		s.loose = c.PinsOf(id)
+	} else {
+		c.repin(s.Placement, id, pins)
+	}
 	for _, pins := range kept {
 		for name, place := range pins {
 			if p, err := (&builder{source: s, cluster: c}).readPin(nil, name, place); err == nil {
