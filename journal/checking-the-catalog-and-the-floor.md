@@ -20,10 +20,10 @@ With reads that did not wait for their entry, 102 writes in 12 s landed after a 
 | Find | Evidence | Outcome |
 |---|---|---|
 | A canceled Revoke deleted a striped key after a get had found it, if its router did not serve that shard | One failure of an existing test on crowded cores. A denser probe gave 59 of 485 keys, and 0 of 283 before the floor | Fixed in 02de380d: 0 of 229 |
-| An empty machine joined machines that a restore had left behind. Restored routers that then restarted read the old history from its replica, and acknowledged a write that was later gone | One run each on 9e6e6a22 and 5c2e8a49. The other restored machines were out of its reach as it started, and it was made leader by hand | Keeping such a machine's replicas back, as its routers are, ended it in two runs. A new disk that knows no living peer then waits for `apply` |
+| An empty machine joined machines that a restore had left behind. Restored routers that then restarted read the old history from its replica, and acknowledged a write that was later gone | One run each on 9e6e6a22 and 5c2e8a49. The other restored machines were out of its reach as it started, and it was made leader by hand | Keeping such a machine's replicas back, as its routers are, ended it in three runs (80df4659). A new disk that knows no living peer then waits for `apply` |
 | Routers on a machine with a full disk never learnt of new members. After two healed deaths every renewal failed, while `status` said healthy | 4,017 writes failed in 16.7 s, until the disk had room | Fixed in 55b93c34: none of 18,464 |
 | Such a machine first counts as silent at the revision that another's death causes, so healing pauses for one death | One run of two | Open |
-| Starved stripes stored nothing for 5 to 12.5 s, and timed out 85 to 127 writes | Four runs beside eight spinning processes. Three runs before the floor gave 1.4 to 3.9 s, and 0 to 6 | 76ac3724 left 3.1 and 5.2 s. A later fix was not measured here |
+| Starved stripes stored nothing for 5 to 12.5 s, and timed out 85 to 127 writes | Four runs beside eight spinning processes. Three runs before the floor gave 1.4 to 3.9 s, and 0 to 6 | 76ac3724 left 3.1 and 5.2 s. On 514e082c, one run gave 2.1 s and 11 timeouts |
 | With three of five voters silent, `backup` takes 23 s, `recover --catalog` 20 s, and `cap` 12 s to refuse | Two runs. `backup` took 35 s before c29d3159 | Open |
 | `restart --together` paused leases for 3.3 s, though they had a leader after 0.45 s | Three runs. The old routers drain first | A later run on 259f9fca took 3.6 s |
 
@@ -32,14 +32,14 @@ With reads that did not wait for their entry, 102 writes in 12 s landed after a 
 | Subject | Trial |
 |---|---|
 | Batched gets, and gets in a flood | Floods of 8,000 and 12,000 callers under pauses, kills and cut links: 1.2 million calls on one group, and 447,000 on three stripes |
-| The floor | Over 300 short faults of routers, leaders, followers and links, with busy and sparse loads, and power cuts of every machine. The last runs were on e31a9b5f |
+| The floor | Over 300 short faults of routers, leaders, followers and links, with busy and sparse loads, and power cuts of every machine. The last run was on 3dca025c |
 | The catalog | Random moves, drains, applies and restarts, in each of which its leader failed, and often came back with an old or empty disk. All copies of 124 revisions agreed. A cluster also came back from 18 power cuts of every machine |
 | No quorum in the catalog | No renewal failed. A denial and a cap held on routers with an old and an empty disk, and after a recovery from which three voters returned with old disks |
 | The upgrade from 5fccd61 | Four runs under load, with a stale machine, a power cut or an old disk among the steps |
 | Commands with TLS | `split`, `--join`, `replace-machine`, `backup --follow`, `extract`, `recover`, a restore and the lesser ones. `import` and `export` were not tried with it |
-| Three of eight machines die | With `heal_after: 6s`, every group was whole 9.4 to 11.3 s after each death. The lease p99 was 70 ms. Six of 20,000 renewals lost their connection, in a run that also killed a lease router. The three returned with old disks in a partition with the routers, and the record stayed clean. The shards were too small to time a copy |
-| Healing's brakes | A zone that was cut off caused no move, and seven flaps moved each replica once. That run's record was lost to a fault in its script. Holds, frozen and full disks, and deaths during a move had clean records |
-| A change of stripes | Five changes among one, two and three stripes under faults, before it landed: 87,000 calls. The load had no TTL leases or deletes |
+| Three of eight machines die | With `heal_after: 6s`, every group was whole 9.4 to 11.3 s after each death. The lease p99 was 70 ms. Six of 20,000 renewals lost their connection, in a run that also killed a lease router. The three returned with old disks in a partition with the routers, and the record stayed clean. A repeat on 2d43666b took 11.8 to 14.6 s, with a p99 of 58 ms and 23 of 23,000 lost in that way. The shards were too small to time a copy |
+| Healing's brakes | A zone that was cut off caused no move, and seven flaps moved each replica once. That run's record was lost to a fault in its script. A repeat with four flaps, holds, frozen and full disks, and deaths during a move had clean records |
+| A change of stripes | Five changes among one, two and three stripes under faults, before it landed: 87,000 calls. Three more on 514e082c also had TTL leases and range deletes. No change was called off |
 | The gateway | Six kinds of client sent 43 odd requests, and got the apiserver's answers, except that a direct answer is not indented for curl. In two runs, 13,000 slow or canceled watches had no gap while an apiserver froze and died. `exec` and draining were not tried |
 | Earlier releases | Directories and backups of 640632b, 29af93a, 1b3e25a and 5fccd61 opened whole, each with leases that had keys in four shards |
 | A real apiserver and node controller | In one run with 2,000 events/s, a router froze, the lease leader's machine vanished, a stripe was lost, and a follower was needed after 40 s away. All 300 nodes stayed ready. The frozen router failed 17 of 3,014 renewals, and the slowest took 1.1 s |
@@ -48,7 +48,14 @@ With reads that did not wait for their entry, 102 writes in 12 s landed after a 
 
 Two became looser. `EachOperationOutlivesTheCatalogsLeader` lets a restart be called off. `AWipedMachineDoesNotServeForThoseThatARestoreLeftBehind` had stopped looking
 at the machine's replica, and trying to exploit that led to the second find. The changes to the absent follower's test, `AnUpgradeNeedsNoEditThatBringsADenialBack`,
-`restoreAfterDCameAndWent`, the canceled Revoke's test and the gateway's comparison are as strict. The catalog's other changed tests were not all read.
+`restoreAfterDCameAndWent`, the canceled Revoke's test and the gateway's comparison are as strict. The wiped machine's test looks at the replica again, and `AWipedMachineWhoseFileNamesNoLivingPeer` now allows the `apply` that this costs.
+The simulation's recovery from the best disk is sound, but says nothing of a survivor that missed the floor. The catalog's other changed tests were not all read.
+
+## One record that was not clean
+
+On 2d43666b, both whole watches of `faultcheck` missed its final write, 60 s after a power cut of every machine. They had every earlier write.
+Its load had ended before the cut, and its clients send no keep-alives. So their idle connections probably never learnt that the routers had gone, but that was not proved.
+The other recorder's watches on the same routers were whole. A run whose load lasted past the cut was clean.
 
 ## Wrong guesses
 
