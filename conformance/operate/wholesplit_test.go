@@ -80,24 +80,66 @@ func TestAnUnfinishedSplitAnswersRightlyAndEndsWithoutAMachine(t *testing.T) {
 	expect(t, client, sales+"kept", "v")
 }
 
-func TestASplitIsRefusedUnderAnAlarm(t *testing.T) {
+// Behind the fence, routers that have heard of the cutover may already write to the new shard.
+func TestTheOldShardReportsNoProgressForKeysBehindASplitsFence(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [default]"})
-	alarm := func(action pb.AlarmRequest_AlarmAction) {
-		_, err := pb.NewMaintenanceClient(c.Client("").ActiveConnection()).Alarm(patient(t), &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+	stopSplitByAlarm(t, c, "split", sales, "sales", "--dir", c.Dir)
+	watch := func(key string) (progress func() error) {
+		stream, err := pb.NewWatchClient(c.Client("").ActiveConnection()).Watch(patient(t))
 		check(t, err)
+		check(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(key)}}}))
+		_, err = stream.Recv()
+		check(t, err)
+		return func() error {
+			_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}) // Recv has any error
+			_, err := stream.Recv()
+			return err
+		}
 	}
-	split := []string{"split", sales, "sales", "--dir", c.Dir}
-	alarm(pb.AlarmRequest_ACTIVATE)
-	refused(t, c, "has an alarm", split...)
-	alarm(pb.AlarmRequest_DEACTIVATE)
+	moving, staying := watch(sales+"a"), watch("stays")
+	check(t, moving())
+
+	cluster, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	check(t, err)
+	shard := livecopy.Connect(cluster, cluster.Default(), nil)
+	defer shard.Client.Close()
+	_, err = livecopy.TakeOver(patient(t), shard)
+	check(t, err)
+	fence := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte(sales), End: []byte(clientv3.GetPrefixRangeEnd(sales))}, Level: shardapi.Leaving}
+	check(t, shard.Step(patient(t), shardapi.Step{Op: shardapi.OpFence, Body: fence.Append(nil)}))
+	if err := moving(); err == nil || !strings.Contains(err.Error(), "have moved") {
+		t.Error("a watch of a fenced key that asked for progress got", err)
+	}
+	check(t, staying())
+}
+
+func setNoSpace(t *testing.T, c *harness.Cluster, action pb.AlarmRequest_AlarmAction) {
+	t.Helper()
+	_, err := pb.NewMaintenanceClient(c.Client("").ActiveConnection()).Alarm(patient(t), &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+	check(t, err)
+}
+
+// stopSplitByAlarm leaves a split unfinished just before its fence.
+func stopSplitByAlarm(t *testing.T, c *harness.Cluster, split ...string) {
+	t.Helper()
 	held := holdCommand(t, c, "restarting", split...)
 	c.WaitFor("the routers", func(s adminapi.Status) bool { return s.Routers[1].Up })
-	alarm(pb.AlarmRequest_ACTIVATE)
+	setNoSpace(t, c, pb.AlarmRequest_ACTIVATE)
 	if out, err := held.finish(); err == nil || !strings.Contains(out, "has an alarm") {
 		t.Fatalf("a split that met an alarm gave %v:\n%s", err, out)
 	}
-	alarm(pb.AlarmRequest_DEACTIVATE)
+	setNoSpace(t, c, pb.AlarmRequest_DEACTIVATE)
+}
+
+func TestASplitIsRefusedUnderAnAlarm(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	split := []string{"split", sales, "sales", "--dir", c.Dir}
+	setNoSpace(t, c, pb.AlarmRequest_ACTIVATE)
+	refused(t, c, "has an alarm", split...)
+	setNoSpace(t, c, pb.AlarmRequest_DEACTIVATE)
+	stopSplitByAlarm(t, c, split...)
 	run(t, c, split...)
 	put(t, c.Client(""), sales+"a", "v")
 }

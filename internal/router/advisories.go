@@ -34,18 +34,23 @@ func (s *shard) readAdvisories(ctx context.Context) (advisories shardapi.Advisor
 	return state.Advisories, reply.Revision, err
 }
 
-// hasMovedOut reads whether an export has cut over. It needs no stripe.
+// hasMovedOut reads whether an export has cut over.
 func (s *shard) hasMovedOut(ctx context.Context) (bool, error) {
+	state, err := s.readMoveState(ctx)
+	return state.MovedOut(), err
+}
+
+// readMoveState is linearizable, and needs no stripe.
+func (s *shard) readMoveState(ctx context.Context) (shardapi.MoveState, error) {
 	read := s.client.Read
 	if striped, ok := stripes.Serving(s.client).(*stripes.Client); ok {
 		read = striped.ReadOrder
 	}
 	reply := read(ctx, shardclient.Read{Op: shardapi.OpMoveState, Linearizable: true})
 	if err := errorOf(reply); err != nil {
-		return false, err
+		return shardapi.MoveState{}, err
 	}
-	state, err := shardapi.ParseMoveState(reply.Body)
-	return state.MovedOut(), err
+	return shardapi.ParseMoveState(reply.Body)
 }
 
 // knownAdvisories are those that the router last read.

@@ -1,11 +1,14 @@
 package router
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -52,10 +55,36 @@ func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
 }
 
 // endAtCutover ends a watch stream when the cutover is made.
-func endAtCutover(stream *rpc.Stream, cutover <-chan struct{}) {
-	select {
-	case <-cutover:
-		stream.Abort(errKeysMoved)
-	case <-stream.Context().Done():
+func (r *router) endAtCutover(stream *rpc.Stream, from *topology.Shard, cutover <-chan struct{}) {
+	r.movingWatches.Store(stream, from)
+	go func() {
+		defer r.movingWatches.Delete(stream)
+		select {
+		case <-cutover:
+			stream.Abort(errKeysMoved)
+		case <-stream.Context().Done():
+		}
+	}()
+}
+
+// endFencedWatches ends those streams sooner if the fence is up. Other routers may then have made
+// the cutover, and stored writes in the new shard, so this one's revision no longer shows their progress.
+func (s *shard) endFencedWatches(ctx context.Context) error {
+	var streams []*rpc.Stream
+	for stream, from := range s.router.movingWatches.Range {
+		if from == s.Shard {
+			streams = append(streams, stream.(*rpc.Stream))
+		}
 	}
+	if len(streams) == 0 {
+		return nil
+	}
+	state, err := s.readMoveState(ctx)
+	leaving := func(f shardapi.Fence) bool { return f.Level == shardapi.Leaving }
+	if slices.ContainsFunc(state.Fences, leaving) || s.router.cluster.PendingCutover() == nil {
+		for _, stream := range streams {
+			stream.Abort(errKeysMoved)
+		}
+	}
+	return err
 }

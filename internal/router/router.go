@@ -88,7 +88,8 @@ type router struct {
 	merges   *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
 	joins    singleflight.Group
 
-	watchStreams sync.Map // a set of *rpc.Stream
+	watchStreams  sync.Map // a set of *rpc.Stream
+	movingWatches sync.Map // those with keys that a split is moving, and the *topology.Shard that they leave
 }
 
 // Run serves the router's ports, whatever the state of their shards, until ctx ends.

@@ -51,7 +51,7 @@ func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 	return func(key, end []byte) (*fanout.Hub, shardapi.KeyRange, error) {
 		if cutover := p.cluster.PendingCutover(); cutover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
-			go endAtCutover(stream, cutover)
+			p.endAtCutover(stream, p.cluster.Moving(key, end)[0].Shard.From, cutover)
 		}
 		spans := []etcdwire.Span{{Key: key, End: end}}
 		s, err := p.route("watch", spans)

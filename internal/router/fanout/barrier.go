@@ -78,7 +78,10 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 		reply := h.options.Source.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: body, Linearizable: true})
 		if c, err := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && err == nil {
 			b.revision, b.compacted = reply.Revision, c.Compacted
-			if b.movedOut, err = h.movedOut(ctx, c.Compacted); err == nil {
+			if b.movedOut, err = h.movedOut(ctx, c.Compacted); err == nil && h.options.EndStale != nil {
+				err = h.options.EndStale(ctx)
+			}
+			if err == nil {
 				break
 			}
 		}

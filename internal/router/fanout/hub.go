@@ -51,6 +51,8 @@ type Options struct {
 	Header func(b []byte, revision int64) []byte
 	// MovedOut, unless it is nil, reads whether the keys have gone to another store, so that no watch would hear of them.
 	MovedOut func(context.Context) (bool, error)
+	// EndStale, unless it is nil, ends the streams that must not be told the revision that has just been read.
+	EndStale func(context.Context) error
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
 	ProgressInterval time.Duration
 	// HistoryBytes bounds recent history, and separately what catch-up has read. They
