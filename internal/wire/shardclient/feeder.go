@@ -215,11 +215,11 @@ func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) 
 func (f *feeder) judge(from *replica, reply shardapi.Reply, earlierRevision int64, now time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	switch {
-	case reply.Code == shardapi.Resend:
+	switch reply.Code {
+	case shardapi.Resend:
 		f.shunLocked(from, behind, now)
 		f.lastBehind = from
-	case reply.Code == shardapi.OK:
+	case shardapi.OK:
 		if changes, err := shardapi.ParseChanges(reply.Body); err == nil {
 			f.noteUnsentLocked(reply.Revision - changes.Through)
 		}
