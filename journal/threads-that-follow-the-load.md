@@ -18,7 +18,8 @@ The lone caller used clientv3 on `keyspace up`. After 2.2 s of that, 3,000 puts 
 | Following the load | 1.63, 1.24, 1.41 | 8.6, 5.7, 5.9 | 1.14, 1.23, 1.21 | 53 to 108, median 80 |
 
 So by itself it saved a tenth in the median run, a fifth in the best, and nothing in the machine's first. Its commit says a quarter, which these runs do not bear out.
-We suppose that runs this short include the time in which a new shard learns its dictionary with all its threads. That was not checked.
+We supposed that runs this short include the time in which a new shard learns its dictionary with all its threads. But one run of 15 s, on a later build, took 1.50 cores at a p99 of 6.0 ms.
+So the processes may keep their threads for much of the time. A collection could fill one window of 25 ms, which doubles the wait. That was not checked.
 
 **What it costs.** A lone caller loses nothing. The first burst of each run took 94 to 108 ms, against 76 to 87: about the 25 ms in which the threads come back. Later ones lost nothing, since a process that was
 caught short waits twice as long before it gives them up again.
