@@ -43,8 +43,24 @@ Full copies are taken beside the segments, which do not wait for them. A replay 
 gocloud.dev would serve directories and buckets alike, but brings all of AWS's SDK into every replica's program, and a directory needs our paced and synced writes. minio-go added 4.0 MB to a program of 38.5. It is tested against SeaweedFS.
 Credentials from an instance's metadata service are left out, since there was nothing to test them against.
 
+## What it costs
+
+These are three pairs of `scripts/time-archive.sh cost` at b22370c6, with the store on 12 cores.
+
+| Events/s with no backup | With one | Lease p99 |
+|--:|--:|---|
+| 8,061 | 30,388 | 122 and 25 ms. The host withheld about six cores, so this pair says nothing |
+| 85,251 | 85,361 | 11.2 and 12.7 ms |
+| 122,295 | 118,200 | 11.1 and 10.8 ms |
+
+The pairs differ from each other far more than their halves do, so a cost under 5% is likely but not shown. No run met the gate of 10 ms.
+
+A million objects, on two busy cores, took 0.5 s to read, 1.0 s to extract, and 5.9 s more until three restored replicas were healthy. That misses twice the reading by far.
+Three runs with ten million were stopped at 110 s, before their first figure. I do not know whether they were still storing the objects.
+
 ## Wrong guesses
 
 - Any moment within 10 s before the wanted one was at first accepted. With one file missing, `extract` then gave an earlier state and exited 0. The test of damage found that. Now a later segment that cannot be reached is an error.
 - The event shard was followed in spite of being left out, because a prefix also owns the key without its slash. Every test passed, since the keys were dropped at the end. A look at the archive showed it.
 - An empty prefix listed nothing: etcd's convention reads an empty end as one key.
+- A request named its replica, but not its cluster. Left running across `up --restore`, the backup saved the new cluster's changes under the old one's settings. It now exits.
