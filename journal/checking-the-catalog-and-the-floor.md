@@ -63,3 +63,17 @@ The other recorder's watches on the same routers were whole. A run whose load la
   The product syncs that file, so the rig is the likely cause. It did not recur in the few runs after the rig was mended.
 - Copies of one revision of the catalog seemed to differ. One had an empty object where the others had none.
 - I took the second find for a regression of the catalog, until the earlier build showed it too.
+
+## A second reading of the changed tests
+
+This covers the changes since 5c2e8a49 to the tests of generations, epochs, rights, voters, members, missed and upgraded rules, removals, wrong files, the command's hold and the five machines. It was a reading alone, and not by their author.
+
+Most lost lines tested the passing of files, which has gone. Three expected failures became plain assertions. No remaining test accepts a lost write or a wrong answer. These now ask for less:
+
+- A renumbered cluster, a renamed machine and a restored name need an `apply` before they pass. A shard that loses two disks in a move needs `recover --catalog` first.
+- An upgraded machine learns what it missed only once the other supervisors are upgraded too.
+- A denial in one machine's own file is no longer in force, by design. A lifted denial is awaited, where it was expected as soon as `apply` ended.
+- `status` is no longer asked to name `keyspace apply` for a name that another box took, or to say that a file is ahead.
+- The test that `replace-machine` shuts out no shared certificate was deleted, since a machine may no longer use another's. Machines may still share one of a third name, and I did not find out whether that case has a test.
+
+The last three need their checks back, or a reason.
