@@ -27,6 +27,8 @@ Only the last was built, so the others are judged by argument.
   Four of about 250 seeds failed: one lost history, and three never finished. A mirror now begins anew only once a compaction has passed it, which also voids its notes. After that, 1,200 seeds passed.
 - **A weak simulation.** Two planted bugs then each passed 150 seeds: switching without the oldest history, and answering `Restriped` before looking in the session.
   So it now loses answers just before the switch, and has some mirrors begin from the present. They fail at seeds 0 and 10, and the real code passes 700 seeds.
+- **Two rules at once.** A shard that got its first stripes stopped recalling routers at the switch. A grant, Revoke or Compact from a router that had not heard of it has no permit either, so it could land after a read.
+  Refusing such writes would have failed them in routers that only end parts of leases there. The ordering leader now keeps both rules, and the older costs nothing while no such write comes.
 - **A forgotten restart.** In the first real run the routers kept their old file, since editions were not among the settings that restart one. The load could not finish.
 
 `TestMachinesChangeStripes` went from 1 to 2, 4 and 3 stripes on five machines with TLS, with up to two harmed at a time. Its record of 49,903 answered writes and 993 watches was clean.
@@ -53,4 +55,3 @@ At 15,000 the mirrors copied 215,000 revisions in 4 s, and the longest time with
 - A new stripe gets all TTL leases in one directive at the switch. With an hour's flood of them, that lengthens the pause. It was not measured.
 - New stripes are founded at the first cluster version. The next version must raise theirs, as `split` does.
 - The continuous backup could keep its chain, since the history is unbroken.
-- A shard that gets its first stripes stops recalling routers at the switch. A grant, Revoke or Compact that a router sent before it heard of that has no permit either, so if its client gives up, it could land after a read.

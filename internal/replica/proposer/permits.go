@@ -108,16 +108,20 @@ func (p *Proposer) raiseFloor(to shardapi.Stamp, now time.Duration) {
 }
 
 // readAfterReleases is ReadAfterWrites for an ordering group. The followers and the holders are asked at the same time.
-func (p *Proposer) readAfterReleases(n *consensus.Node, now time.Duration, done func(ok bool)) {
+// So are the routers that write without permits, since they have yet to hear that the shard has stripes.
+func (p *Proposer) readAfterReleases(n *consensus.Node, calls int, now time.Duration, done func(ok bool)) {
 	missing, both := 2, true
 	half := func(ok bool) {
 		if missing, both = missing-1, both && ok; missing == 0 {
 			done(both)
 		}
 	}
-	if p.encoding != nil { // whose writes can no longer run out of time
+	switch {
+	case !p.passUnrecalled(now):
+		p.readAfterRecall(n, calls, now, half)
+	case p.encoding != nil: // whose writes can no longer run out of time
 		p.encoding.reads = append(p.encoding.reads, half)
-	} else {
+	default:
 		n.Read(half)
 	}
 	p.permits.reads = append(p.permits.reads, heldRead{p.recalls.issued, half})

@@ -23,6 +23,7 @@ type round struct {
 // Only passed keeps answers right. Whom reads wait for, and how long, decides just how often a write has to be sent again.
 type recalls struct {
 	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
+	recalled       shardapi.Stamp // that of inRound. Permits may have been issued since
 	inRound, next  []func(ok bool)
 	earlier        []round   // still held, oldest first. They go on with inRound at the latest
 	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
@@ -50,22 +51,31 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, calls int, now time.Durati
 		return
 	}
 	if p.permits != nil {
-		p.readAfterReleases(n, now, done)
+		p.readAfterReleases(n, calls, now, done)
 		return
 	}
+	p.readAfterRecall(n, calls, now, done)
+}
+
+func (p *Proposer) readAfterRecall(n *consensus.Node, calls int, now time.Duration, done func(ok bool)) {
 	p.recalls.next = append(p.recalls.next, p.countReads(calls, done))
 	p.Tick(n, now)
+}
+
+// passUnrecalled stamps a read that has no write to wait for under this rule, and reports whether there is none.
+func (p *Proposer) passUnrecalled(now time.Duration) bool {
+	k := &p.recalls
+	if p.dropIdle(now); len(k.writing)+len(k.inRound)+len(k.earlier) > 0 || slices.ContainsFunc(p.queue, (*Batch).hasTied) {
+		return false
+	}
+	k.passed = k.issue(now)
+	return true
 }
 
 // Vouches reports whether this replica confirms the reign r. A leader does so only if all its writes are in its log,
 // and no router is writing. That counts as a read.
 func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duration) bool {
-	k := &p.recalls
-	if p.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || p.needsReleases() || !n.Vouches(r) {
-		return false
-	}
-	k.passed = k.issue(now)
-	return true
+	return !p.holds() && !p.needsReleases() && n.Vouches(r) && p.passUnrecalled(now)
 }
 
 // Held takes a router's answer to a recall. The writes that it sent before that must have been enqueued.
@@ -80,7 +90,7 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	if r.answered = max(r.answered, h.Stamp); h.For == 0 {
 		r.released = max(r.released, h.Stamp)
 	}
-	if h.Stamp == p.recalls.issued && r.awaitedUntil != 0 {
+	if h.Stamp == p.recalls.recalled && r.awaitedUntil != 0 {
 		if r.awaitedUntil = 0; h.For > 0 {
 			r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.slack(from), now
 		}
@@ -101,7 +111,7 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 		switch {
 		case !k.awaits(func(*Router) bool { return true }):
 			if len(k.inRound) > 0 {
-				p.pass(n, round{k.issued, k.inRound})
+				p.pass(n, round{k.recalled, k.inRound})
 			}
 			if k.inRound = nil; p.gatheringReads(now) > 0 {
 				return
@@ -109,7 +119,7 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 		case len(k.next) == 0 || !p.mayOverlap(now):
 			return
 		default:
-			k.earlier = append(k.earlier, round{k.issued, k.inRound})
+			k.earlier = append(k.earlier, round{k.recalled, k.inRound})
 		}
 	}
 }
@@ -120,7 +130,7 @@ func (p *Proposer) mayOverlap(now time.Duration) bool {
 	if len(k.earlier) >= mostOverlapping {
 		after = overlapAfter
 	}
-	return now >= time.Duration(k.issued)+after && !k.awaits(func(r *Router) bool { return r.answered < k.issued })
+	return now >= time.Duration(k.recalled)+after && !k.awaits(func(r *Router) bool { return r.answered < k.recalled })
 }
 
 // awaits reports whether the latest round waits for a router of some kind.
@@ -142,11 +152,11 @@ func (p *Proposer) beginRound(now time.Duration) {
 		return
 	}
 	p.readGatherer.restart()
-	stamp := k.issue(now)
+	k.recalled = k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {
 		r.awaitedUntil = max(r.awaitedUntil, now+p.slack(r))
-		r.Conn.Queue(shardapi.FrameRecall, stamp.Append)
+		r.Conn.Queue(shardapi.FrameRecall, k.recalled.Append)
 		r.Conn.Flush()
 	}
 }
@@ -165,7 +175,7 @@ func (k *recalls) enlist(r *Router, now time.Duration) {
 
 // admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
 func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
-	if !slices.ContainsFunc(received.writes, func(w pendingWrite) bool { return w.tied }) {
+	if !received.hasTied() {
 		return
 	}
 	k.enlist(from, now)
