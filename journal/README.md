@@ -21,6 +21,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-refusals](gateway-refusals.md): A flood is refused on the goroutine that reads it.
 - [gateway-statuses](gateway-statuses.md): Nodes' writes of statuses have a gate of their own.
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
+- [the-largest-cluster](the-largest-cluster.md): The whole target ran on 15 stores, with every apiserver watching every drill.
 - [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the watches of their Leases fell behind.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 - [gateway-loops](gateway-loops.md): A few loops serve all nodes, and take the whole flood.

@@ -25,7 +25,7 @@ func drillCommand() *cobra.Command {
 	var (
 		options                drill.Options
 		files                  reportFiles
-		name, cluster          string
+		name, cluster, machine string
 		scale                  float64
 		endpoints, perResource []string
 		probes                 []string
@@ -49,6 +49,7 @@ It exits with 0 only if every promise was kept.`,
 	flags.StringSliceVar(&endpoints, "endpoints", nil, "drill the store at these addresses")
 	flags.StringArrayVar(&perResource, "shard-endpoints", nil, "where one resource is, as leases|events|pods|nodes=ADDRESS,...; may be repeated")
 	flags.StringVar(&cluster, "cluster", "", "drill the running cluster that this cluster file describes")
+	flags.StringVar(&machine, "machine", "", "with --cluster, use the routers that an apiserver on this machine would")
 	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
@@ -78,9 +79,11 @@ It exits with 0 only if every promise was kept.`,
 			return err
 		}
 		if cluster != "" {
-			if err := drill.AimAtFile(options.Plan, cluster); err != nil {
+			if err := drill.AimAtFile(options.Plan, cluster, machine); err != nil {
 				return err
 			}
+		} else if machine != "" {
+			return errors.New("--machine needs --cluster")
 		}
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
@@ -113,13 +116,14 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.StringVar((*string)(&p.Calls), "calls", string(p.Calls), "send what this kube-apiserver does: 1.34 (to 1.37) or 1.38; or writes-only, with no gets and a watch for each node")
 	flags.BoolVar(&p.Encrypted, "encrypted", p.Encrypted, "store values that do not compress, as apiservers that encrypt do")
 	flags.IntVar(&p.Apiservers, "apiservers", p.Apiservers, "apiservers that each watch every resource but Events, in place of the scale's share")
+	flags.DurationVar(&p.RestartApiservers, "restart-apiservers", p.RestartApiservers, "have every apiserver list and watch anew, this long after the start")
 	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
 	flags.Float64Var(&p.Surge, "surge", p.Surge, "multiply the event rate by this during the middle third of the flood")
 	flags.DurationVar(&p.FloodTTL, "event-ttl", p.FloodTTL, "how long the flood's events live")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
-	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects that bad-rollout and full-size store in the default shard beforehand")
+	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects that bad-rollout, largest-cluster and full-size store in the default shard beforehand")
 	flags.IntVar(&p.Namespaces, "namespaces", p.Namespaces, "namespaces that the flood is spread over")
 	flags.IntVar(&p.Connections, "connections", p.Connections, "connections from each of the drill's processes to each shard")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the values and the order of writes")

@@ -9,10 +9,10 @@ import (
 // leastEndpoints lets an apiserver outlive any one router.
 const leastEndpoints = 2
 
-// endpointsFor returns the addresses of a shard's ports, or of the unified ones for nil, that an apiserver on machine
+// Endpoints returns the addresses of a shard's ports, or of the unified ones for nil, that an apiserver on machine
 // should use: all of them if machine is nil. etcd's client spreads its calls evenly and has no standbys, so
 // another machine's router is named only where machine has too few, and then crosses is set.
-func endpointsFor(c *topology.Cluster, s *topology.Shard, machine *topology.Machine) (endpoints []string, crosses bool) {
+func Endpoints(c *topology.Cluster, s *topology.Shard, machine *topology.Machine) (endpoints []string, crosses bool) {
 	if machine == nil {
 		return c.Endpoints(s), false
 	}

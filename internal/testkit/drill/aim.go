@@ -2,20 +2,26 @@ package drill
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/kubeflags"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 )
 
-// AimAtFile takes a plan's endpoints from a cluster file.
-func AimAtFile(p *plan.Plan, file string) error {
+// AimAtFile takes a plan's endpoints from a cluster file. Given a machine, they are those that an apiserver there would use.
+func AimAtFile(p *plan.Plan, file, machine string) error {
 	cluster, err := topology.Load(file)
 	if err != nil {
 		return err
 	}
-	aim(p, cluster)
+	from := cluster.Machine(machine)
+	if from == nil && machine != "" {
+		return fmt.Errorf("%s has no machine %q", file, machine)
+	}
+	aim(p, cluster, from)
 	return nil
 }
 
@@ -28,19 +34,20 @@ func aimAtDir(p *plan.Plan, dir string) error {
 	if client.Trust != nil && p.TLS.Cert == "" {
 		return errors.New("the cluster uses TLS: give --cacert, and a client's --cert and --key")
 	}
-	aim(p, client.Cluster)
+	aim(p, client.Cluster, nil)
 	return nil
 }
 
 // aim gives each resource the ports of the shard that names it, or else the unified ports.
-func aim(p *plan.Plan, cluster *topology.Cluster) {
+func aim(p *plan.Plan, cluster *topology.Cluster, from *topology.Machine) {
 	p.Endpoints = map[plan.Resource][]string{}
 	for _, r := range plan.Resources() {
-		p.Endpoints[r] = cluster.Endpoints(nil)
+		var own *topology.Shard
 		for _, shard := range cluster.Served() {
-			if own := cluster.Endpoints(shard); len(own) > 0 && slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/") {
-				p.Endpoints[r] = own
+			if len(cluster.Endpoints(shard)) > 0 && slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/") {
+				own = shard
 			}
 		}
+		p.Endpoints[r], _ = kubeflags.Endpoints(cluster, own, from)
 	}
 }

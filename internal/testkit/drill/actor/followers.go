@@ -75,7 +75,7 @@ type follower struct {
 	keys    int64              // under its prefix, by its own reckoning
 	changed map[uint64]version // of each key that has changed since, by its hash
 	last    int64              // the revision of its last event
-	stopped bool
+	stopped bool               // it takes no event after last
 }
 
 // A version is a key as a watch last saw it. It is zero for a deleted one.
@@ -203,7 +203,7 @@ func (f *follower) handle(c *client.Change) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.stopped {
+	if f.stopped && c.KV.Mod > f.last {
 		return
 	}
 	key := maphash.Bytes(keySeed, c.KV.Key)
@@ -238,17 +238,28 @@ func (f *follower) followsOn(key uint64, c *client.Change) bool {
 	}
 }
 
-// finish waits for the watch to reach a revision, and compares what it has seen with the store.
-func (f *follower) finish(ctx context.Context, revision int64, deadline time.Time) {
+func (f *follower) reach(ctx context.Context, revision int64, deadline time.Time) bool {
 	for !f.watch.Await(revision, time.Second) {
 		if time.Now().After(deadline) || ctx.Err() != nil {
 			f.env.Recorder.Count(record.Undelivered, 1)
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// finish waits for the watch to reach a revision, and compares what it has seen with the store.
+func (f *follower) finish(ctx context.Context, revision int64, deadline time.Time) {
+	if !f.reach(ctx, revision, deadline) {
+		return
+	}
 	f.mu.Lock()
-	f.stopped, revision = true, max(f.last, f.watch.Reached())
+	revision = max(f.last, f.watch.Reached())
+	f.stopped, f.last = true, revision
 	f.mu.Unlock()
+	if !f.reach(ctx, revision, deadline) { // another drill may be deleting many keys in that revision
+		return
+	}
 
 	stored, err := f.watch.Pool.Range(ctx, &pb.RangeRequest{
 		Key: []byte(f.watch.Prefix), RangeEnd: client.PrefixEnd(f.watch.Prefix),

@@ -25,7 +25,7 @@ func (a *Job) Prepare(ctx context.Context, env *Env) (err error) {
 	prefix, size := env.Plan.NamespacePrefix(plan.Pods, "job"), max(1, int(env.Plan.PodRate))
 	a.env = env
 	a.pods, err = NewSet(ctx, env, SetOptions{
-		Flow: record.Pods, Resource: plan.Pods, Kind: objects.Pod().Sized(8000, 12_000), KeysOnly: true, Busy: true,
+		Flow: record.Pods, Resource: plan.Pods, Kind: objects.LargePod(), KeysOnly: true, Busy: true,
 		Size: size, Key: func(i int) string { return fmt.Sprintf("%sworker-%07d", prefix, i) }, Prefix: prefix,
 	})
 	if err == nil {

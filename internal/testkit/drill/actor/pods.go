@@ -15,6 +15,7 @@ const watchesAtOnce = 256
 // plan.WritesOnly, every node's agent lists and watches its own pods, on a stream of its own.
 type Pods struct {
 	Brief bool // agents list keys only, so that the run starts sooner
+	Large bool // they are each an objects.LargePod
 
 	env  *Env
 	pods *Set
@@ -22,10 +23,13 @@ type Pods struct {
 
 // Prepare implements Actor.
 func (a *Pods) Prepare(ctx context.Context, env *Env) (err error) {
-	p := env.Plan
+	p, kind := env.Plan, objects.Pod()
+	if a.Large {
+		kind = objects.LargePod()
+	}
 	a.env = env
 	a.pods, err = NewSet(ctx, env, SetOptions{
-		Flow: record.Pods, Resource: plan.Pods, Kind: env.kind(objects.Pod()), KeysOnly: a.Brief,
+		Flow: record.Pods, Resource: plan.Pods, Kind: env.kind(kind), KeysOnly: a.Brief,
 		Size: p.Nodes * p.PodsPerNode, Key: p.PodKey, Prefix: p.Prefix(plan.Pods), Evictable: true, Busy: p.Calls != plan.WritesOnly,
 	})
 	if err != nil {

@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 )
 
 // podNamespaces is the number of namespaces that hold pods. A node's pods are all in one.
@@ -23,10 +25,11 @@ func (p *Plan) NodeLeasePrefix() string { return p.BesideNodeLeases() + "-" }
 
 // CachedPrefix selects what the drill's apiservers watch of a resource.
 func (p *Plan) CachedPrefix(r Resource) string {
+	all := Plan{Root: p.Root, Run: cmp.Or(p.Troupe, p.Run)}
 	if r == Leases {
-		return p.NodeLeasePrefix()
+		return all.BesideNodeLeases()
 	}
-	return p.Prefix(r)
+	return strings.TrimSuffix(all.Prefix(r), "-")
 }
 
 // OwnPrefixes together select every key of a resource that the drill may write, and no other.

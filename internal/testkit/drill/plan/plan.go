@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -51,13 +52,17 @@ const (
 // LocalGateP99 is the lease gate's limit on latency on one machine.
 const LocalGateP99 = 10 * time.Millisecond
 
+const runPrefix = "drill-"
+
 // A Plan is everything that the processes of one drill must agree on.
 type Plan struct {
 	Scenario string `json:"scenario"`
 	Seed     uint64 `json:"seed"` // decides the content of values and the choice of keys
 	// Run is in the name of every key that the drill writes. It is random, so no such key exists before.
-	Run  string `json:"run"`
-	Root string `json:"root"` // what precedes the resource in a key, such as /registry
+	Run string `json:"run"`
+	// Troupe, if several drills share a start time, is what all their Runs begin with.
+	Troupe string `json:"troupe,omitempty"`
+	Root   string `json:"root"` // what precedes the resource in a key, such as /registry
 
 	Endpoints   map[Resource][]string `json:"endpoints"`
 	TLS         TLSFiles              `json:"tls,omitzero"`
@@ -73,8 +78,8 @@ type Plan struct {
 	Calls   Calls `json:"calls"`
 	// Encrypted makes values as an apiserver that encrypts them does, so that they do not compress.
 	Encrypted bool `json:"encrypted,omitempty"`
-	// RestartApiservers has every apiserver list and watch anew when the calm ends.
-	RestartApiservers bool `json:"restart_apiservers,omitempty"`
+	// RestartApiservers, unless it is 0, is how long after the start every apiserver lists and watches anew.
+	RestartApiservers time.Duration `json:"restart_apiservers_ns,omitempty"`
 	// Varied lets the seed decide the values' sizes and how well they compress.
 	Varied bool `json:"varied,omitempty"`
 	// Surge, unless it is 0, multiplies the event rate during the middle third of the flood.
@@ -101,6 +106,12 @@ func (p *Plan) ForClient(client int) *Plan {
 	return &one
 }
 
+// JoinTroupe makes the drill one of those that begin at start. Each one's apiservers watch the objects of all.
+func (p *Plan) JoinTroupe(start time.Time) {
+	p.Troupe = runPrefix + strconv.FormatInt(start.Unix(), 36)
+	p.Run = p.Troupe + strings.TrimPrefix(p.Run, runPrefix)
+}
+
 // SurgeTimes returns when the surge begins and ends, in whole seconds since the start.
 func (p *Plan) SurgeTimes() (from, to time.Duration) {
 	third := (p.Flood / 3).Truncate(time.Second)
@@ -110,7 +121,7 @@ func (p *Plan) SurgeTimes() (from, to time.Duration) {
 // New returns the plan of a bad rollout at a fraction of the full size, with no endpoints yet.
 func New(fraction float64) *Plan {
 	return &Plan{
-		Seed: 1, Run: "drill-" + strings.ToLower(rand.Text()[:8]), Root: "/registry", Connections: 8,
+		Seed: 1, Run: runPrefix + strings.ToLower(rand.Text()[:8]), Root: "/registry", Connections: 8,
 		Calls: Kubernetes134, Load: scaled(fraction), FloodTTL: EventTTL,
 		Calm: 5 * time.Second, Flood: 45 * time.Second, Recovery: 3 * time.Second, GateP99: LocalGateP99,
 	}
@@ -187,6 +198,7 @@ func (p *Plan) Validate() error {
 		{"connections", float64(p.Connections), 1, 10_000},
 		{"seconds that events live", p.FloodTTL.Seconds(), 5, 24 * 3600},
 		{"seconds of flood", p.Flood.Seconds(), 1, 6 * 3600},
+		{"seconds until the apiservers restart", p.RestartApiservers.Seconds(), 0, p.FloodEnd().Seconds()},
 	} {
 		if !(limit.value >= limit.low && limit.value <= limit.high) {
 			return fmt.Errorf("%s must be from %.0f to %.0f, not %g", limit.name, limit.low, limit.high, limit.value)

@@ -28,9 +28,9 @@ func apiserverParts(p *plan.Plan) (parts []Part) {
 				Flow: record.Cache(string(r)), Resource: r, Count: (p.Apiservers + machines - 1 - client) / machines,
 				Prefix: func(int) string { return p.CachedPrefix(r) }, To: p.Length(), Busy: true, Connection: actor.Lasting,
 			}
-			if p.RestartApiservers {
+			if at := p.RestartApiservers; at > 0 {
 				restarted := watches
-				watches.To, restarted.From, restarted.List, restarted.Flow = p.Calm, p.Calm, true, record.Restarted
+				watches.To, restarted.From, restarted.List, restarted.Flow = at, at, true, record.Restarted
 				part.Actors = append(part.Actors, &restarted)
 			}
 			part.Actors = append(part.Actors, &watches)
@@ -46,13 +46,17 @@ func shapeWithoutEvents(p *plan.Plan) {
 	p.Calm, p.Flood, p.Recovery = 2*time.Second, 15*time.Second, time.Second
 }
 
+func jobWriteRate(p *plan.Plan) float64 {
+	return jobPodsPerMinute * actor.JobPodWrites / 60.0 * size(p)
+}
+
 func podJob() Scenario {
 	return Scenario{
 		Name:  "pod-job",
 		About: "a job makes and deletes 50,000 pods a minute at full scale, with ten writes of each, while 16 apiservers watch",
 		Shape: func(p *plan.Plan) {
 			shapeWithoutEvents(p)
-			p.PodsPerNode, p.PodRate = 0, jobPodsPerMinute*actor.JobPodWrites/60.0*size(p)
+			p.PodsPerNode, p.PodRate = 0, jobWriteRate(p)
 		},
 		Parts: func(p *plan.Plan) []Part {
 			return append(clientWorkloads(p, func() actor.Actor { return &actor.Job{} }), leasePart())
@@ -72,7 +76,7 @@ func apiserversRestarted() Scenario {
 		About: "16 apiservers at full scale all restart at once, and list and watch every Lease, node and pod",
 		Shape: func(p *plan.Plan) {
 			shapeWithoutEvents(p)
-			p.RestartApiservers, p.Flood = true, 30*time.Second
+			p.RestartApiservers, p.Flood = p.Calm, 30*time.Second
 		},
 		Parts: func(p *plan.Plan) []Part {
 			return append(clientWorkloads(p, func() actor.Actor { return &actor.Pods{Brief: true} }), leasePart())

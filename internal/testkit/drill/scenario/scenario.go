@@ -87,6 +87,7 @@ func All() []Scenario {
 		eventsAndLeases(),
 		podJob(),
 		apiserversRestarted(),
+		largestCluster(),
 		eventLeaderKilled(),
 		eventLeaderPaused(),
 		leaseShardPaused(),

@@ -75,7 +75,7 @@ func drawMix(p *plan.Plan) (updateShare, podFactor float64) {
 // clientWorkloads gives each client the statuses of its share of the nodes, and an actor for its share of the pods.
 func clientWorkloads(p *plan.Plan, pods func() actor.Actor) (parts []Part) {
 	for client := range p.Clients {
-		parts = append(parts, Part{onClient("workloads", client), forPlan(p.ForClient(client), &actor.NodeStatus{Brief: !p.RestartApiservers}, pods())})
+		parts = append(parts, Part{onClient("workloads", client), forPlan(p.ForClient(client), &actor.NodeStatus{Brief: p.RestartApiservers == 0}, pods())})
 	}
 	return parts
 }
