@@ -61,8 +61,11 @@ func serveMembers(c *core, w http.ResponseWriter, r *http.Request) (err error) {
 	if r.FormValue("shard") != c.self.Shard.Name {
 		return fmt.Errorf("this is replica %s", c.self.ID)
 	}
-	current := make(chan bool, 1)
-	c.drive(func(n *consensus.Node) { n.Read(func(ok bool) { current <- ok }) })
+	current, present := make(chan bool, 1), make(chan consensus.Set, 1)
+	c.drive(func(n *consensus.Node) {
+		n.Read(func(ok bool) { current <- ok })
+		n.CallRoll(func(members consensus.Set) { present <- members })
+	})
 	select {
 	case ok := <-current:
 		if !ok {
@@ -72,7 +75,13 @@ func serveMembers(c *core, w http.ResponseWriter, r *http.Request) (err error) {
 		return r.Context().Err()
 	}
 	var report roster.Report
-	if c.drive(func(n *consensus.Node) { report, err = n.Members() }); err != nil {
+	select {
+	case members := <-present:
+		c.drive(func(n *consensus.Node) { report, err = n.Members(members) })
+	case <-r.Context().Done():
+		err = r.Context().Err()
+	}
+	if err != nil {
 		return err
 	}
 	for _, id := range report.In(roster.Voter) {

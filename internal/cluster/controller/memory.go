@@ -22,6 +22,13 @@ func (r *round) lasted(c condition) time.Duration {
 	return r.Now.Sub(r.Noted[c].since)
 }
 
+// held reports whether a condition, which holds now, did so before this round's questions were asked.
+func (r *round) held(c condition) bool {
+	_, before := r.Memory[c]
+	r.lasted(c)
+	return before
+}
+
 // keep is for a condition of which this round knows nothing.
 func (r *round) keep(c condition) { r.Noted[c] = r.Memory[c] }
 

@@ -10,6 +10,9 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
+// Invariant: a voter is restarted or removed only on evidence from after the operation began, and after the step before took effect.
+// A group's report is dropped at each revision, and counts only the members that answered a roll call for it.
+
 const (
 	// ReconnectTime lets clients find a restarted router before the next one of its lane goes. gRPC waits a second after a failed attempt.
 	ReconnectTime = 1500 * time.Millisecond
@@ -74,7 +77,8 @@ func (r *round) isBack(last catalog.Restarting) bool {
 		return true
 	default:
 		group, _ := r.group(replica.Shard.Name)
-		if process.Current && group.Health[replica.RaftID] == roster.Well || group.Settled && group.Member(replica.RaftID).Role != roster.Voter {
+		askedSince := r.held(condition{"restarted", fmt.Sprint(last.Revision)}) // or the group may have answered before the old process ended
+		if askedSince && (process.Current && group.Health[replica.RaftID] == roster.Well || group.Settled && group.Member(replica.RaftID).Role != roster.Voter) {
 			return true
 		}
 		r.wait("%s is catching up", last.ID)

@@ -190,10 +190,33 @@ func TestARestartNeverTakesAGroupsMajority(t *testing.T) {
 			t.Error("the restart did not wait for the machine")
 		}
 	})
-	for ; w.now < 3*time.Minute; w.run(loadTime / 4) {
+	w.keepMajoritiesUntil(3*time.Minute, observer)
+}
+
+// With a machine down, healing asks for the group's report in every round.
+func TestARestartRestsOnNoReportFromBeforeTheLast(t *testing.T) {
+	eachSeed(t, *seeds/4, func(t *testing.T, seed uint64) {
+		w := newWorld(t, seed, layout(5, "[{name: default, replicas: 5}]"))
+		w.run(10 * time.Second)
+		victim := w.any()
+		victim.kill()
+		w.after(time.Minute, func() { victim.start(true) })
+		w.run(10 * time.Second)
+		w.slowestAnswer = loadTime
+		observer := w.leader()
+		if !w.request(catalog.Request{Operation: w.operation(catalog.Restart)}) {
+			t.Fatal("it was refused")
+		}
+		w.keepMajoritiesUntil(2*time.Minute, observer)
+	})
+}
+
+func (w *world) keepMajoritiesUntil(end time.Duration, observer *machine) {
+	w.t.Helper()
+	for ; w.now < end; w.run(loadTime / 10) {
 		for name := range w.groups {
 			if observer.reportOfGroup(name).Leader == 0 {
-				t.Fatalf("at %v, %s has no majority", w.now, name)
+				w.t.Fatalf("at %v, %s has no majority", w.now, name)
 			}
 		}
 	}

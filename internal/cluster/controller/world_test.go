@@ -19,11 +19,12 @@ import (
 // A world runs the real nodes and controller on a simulated clock, network and disks, so a seed replays it.
 // A Raft group is only its roster here: the simulation in testkit takes real ones through the same steps.
 type world struct {
-	t      *testing.T
-	rand   *rand.Rand
-	now    time.Duration
-	events []event
-	loss   float64
+	t             *testing.T
+	rand          *rand.Rand
+	now           time.Duration
+	events        []event
+	loss          float64
+	slowestAnswer time.Duration // to the controller
 
 	machines  []*machine
 	groups    map[string]*group
@@ -55,12 +56,14 @@ type machine struct {
 	processes     map[string]*process
 	view          controller.World
 	since         time.Duration
+	asking        *int // counts the open questions of its controller
 }
 
 type process struct {
 	member   uint64
 	revision uint64
 	began    time.Duration
+	stopping bool
 }
 
 type group struct {
@@ -155,6 +158,7 @@ func (m *machine) start(proven bool) {
 		return
 	}
 	m.node, m.processes, m.view = catalog.NewNode(m.disk, proven, m.rand), map[string]*process{}, controller.World{}
+	m.asking = new(int)
 	m.tick(m.node)
 }
 
@@ -232,17 +236,23 @@ func (m *machine) runProcesses(state *catalog.State) {
 	running := map[string]*process{}
 	for _, p := range m.parse(state.File).ProcessesAt(m.name) {
 		old, due := m.processes[p.ID], state.Operation.Restarting
-		if old == nil || old.member != p.Member || due.ID == p.ID && due.Machine == m.name && old.revision < due.Revision {
-			old = &process{p.Member, state.Revision, m.now}
+		if old == nil || old.member != p.Member {
+			old = &process{member: p.Member, revision: state.Revision, began: m.now}
+		} else if due.ID == p.ID && due.Machine == m.name && old.revision < due.Revision && !old.stopping {
+			old.stopping = true
+			m.after(m.upTo(m.slowestAnswer/2+1), func() { *old = process{member: p.Member, revision: state.Revision, began: m.now} })
 		}
 		running[p.ID] = old
 	}
 	m.processes = running
 }
 
-// control is one round of the controller, whose questions are answered at once and whose orders may be late.
+// control is one round of the controller, which waits for its questions to be answered, each at its own moment. Its orders may be late.
 func (m *machine) control() {
 	node, v := m.node, &m.view
+	if *m.asking > 0 {
+		return
+	}
 	if !node.Leads(m.now) {
 		*v = controller.World{}
 	}
@@ -275,11 +285,21 @@ func (m *machine) control() {
 		m.plan(p)
 	}
 	for _, name := range d.AskGroups {
-		v.Groups[name] = m.reportOfGroup(name)
+		m.ask(func() { v.Groups[name] = m.reportOfGroup(name) })
 	}
 	for _, name := range d.AskMachines {
-		v.Machines[name] = m.reportOf(m.machine(name))
+		m.ask(func() { v.Machines[name] = m.reportOf(m.machine(name)) })
 	}
+}
+
+func (m *machine) ask(answer func()) {
+	node, open := m.node, m.asking
+	*open++
+	m.after(m.upTo(m.slowestAnswer+1), func() {
+		if *open--; m.node == node {
+			answer()
+		}
+	})
 }
 
 func (w *world) clock() time.Time { return time.Unix(0, 0).Add(w.now) }
@@ -313,7 +333,7 @@ func (m *machine) reportOf(other *machine) controller.Report {
 	report := controller.Report{Revision: other.node.State().Revision, Processes: map[string]controller.Process{}}
 	for id, p := range other.processes {
 		age := m.now - p.began
-		report.Processes[id] = controller.Process{Started: p.revision, Age: age, Up: true, Current: age > loadTime, Ran: true}
+		report.Processes[id] = controller.Process{Started: p.revision, Age: age, Up: true, Current: age > loadTime/20, Ran: true}
 	}
 	return report
 }

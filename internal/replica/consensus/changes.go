@@ -75,9 +75,9 @@ func (n *Node) applyChange(e *raftpb.Entry) {
 	}
 }
 
-// Members returns a leader's account of its group. Like any read, it is current only after Read.
+// Members returns a leader's account of its group. Like any read, it is current only after Read. Only those present at CallRoll can be well.
 // If nothing has yet told the voters that the roster is committed, it proposes an empty entry that does.
-func (n *Node) Members() (roster.Report, error) {
+func (n *Node) Members(present Set) (roster.Report, error) {
 	if !n.Accepting() {
 		return roster.Report{}, ErrNotServing
 	}
@@ -95,8 +95,8 @@ func (n *Node) Members() (roster.Report, error) {
 		switch p := n.peers[m.ID]; {
 		case m.ID == n.id:
 			report.Health[m.ID] = roster.Well
-		case !p.proven || n.now-p.heardAt >= n.timeout || p.heardAt <= n.electedAt: // at an election even a dead peer is taken to have been heard
-		case m.Role == roster.Voter && n.examiner.chartOf(m.ID).illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
+		case !n.isHeard(m.ID):
+		case !present.Has(m.ID), m.Role == roster.Voter && n.examiner.chartOf(m.ID).illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
 			report.Health[m.ID] = roster.Behind
 		default:
 			report.Health[m.ID] = roster.Well
@@ -107,7 +107,7 @@ func (n *Node) Members() (roster.Report, error) {
 
 // ChangeMembers begins to carry out an order. A later call of Members shows whether it took effect.
 func (n *Node) ChangeMembers(step roster.Step) error {
-	now, err := n.Members()
+	now, err := n.Members(^Set(0)) // the order rests on a roll
 	if err != nil {
 		return err
 	}

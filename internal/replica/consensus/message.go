@@ -22,7 +22,7 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
 }
 
-// A Message goes from one replica to another. At most one of its last five fields is set.
+// A Message goes from one replica to another. At most one of its last seven fields is set.
 type Message struct {
 	From        uint64
 	History     wal.History
@@ -41,6 +41,8 @@ type Message struct {
 	Welcome  *Welcome
 	Seal     *SealRequest
 	Resigned uint64 // the term in which the sender has stopped leading
+	Roll     uint64 // asks the receiver to answer with this as Present; see roll.go
+	Present  uint64
 }
 
 // A Report says what a replica holds. One that is unproven, or has heard a stranger, sends its own to ask for the others'.
@@ -89,7 +91,7 @@ func (m Message) Append(b []byte) []byte {
 	case m.Seal != nil:
 		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Roster, m.Seal.Token)
 	default:
-		return codec.AppendUint(append(b, plainMessage), m.Resigned)
+		return appendUints(append(b, plainMessage), m.Resigned, m.Roll, m.Present)
 	}
 }
 
@@ -117,7 +119,7 @@ func ParseMessage(b []byte) (Message, error) {
 	}
 	switch kind := r.Byte(); kind {
 	case plainMessage:
-		m.Resigned = r.Uint()
+		m.Resigned, m.Roll, m.Present = r.Uint(), r.Uint(), r.Uint()
 	case raftMessage:
 		m.Raft = &raftpb.Message{}
 		if err := proto.Unmarshal(r.Rest(), m.Raft); err != nil {

@@ -77,6 +77,7 @@ type Node struct {
 	storage   *storage
 	out       Outputs
 	changes   changes
+	rolls     []roll
 	deafUntil int // see StandDown
 
 	election election
@@ -173,6 +174,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.now++
+	n.closeRolls()
 	n.election.fadeTimeout()
 	n.recovery.tickRecovery()
 	if n.role == raft.StateLeader {
@@ -249,6 +251,10 @@ func (n *Node) Step(m Message) {
 		n.sealing.hearSealRequest(m.From, *m.Seal)
 	case m.Resigned != 0 && m.Resigned == n.term:
 		n.election.leaderResigned(m.From)
+	case m.Roll != 0:
+		n.answerRoll(m.From, m.Roll)
+	case m.Present != 0:
+		n.hearPresent(m.From, m.Present)
 	}
 	n.flush()
 }
@@ -308,6 +314,7 @@ func (n *Node) stepDown() {
 func (n *Node) leave(last func(Log) error) {
 	n.reads.failReads()
 	n.retired, n.role, n.leader = true, raft.StateFollower, 0
+	n.closeRolls()
 	n.persist(DiskJob{change: last})
 }
 

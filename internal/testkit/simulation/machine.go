@@ -26,9 +26,10 @@ type machine struct {
 	file    int    // its cluster file, among the operator's
 	disk    *disk.Mem
 	witness *wal.MemWitness
-	copies  []*disk.Mem // of the disk, taken earlier
-	process *process    // nil while the replica is down
-	starts  int         // planned so far; only the last one happens
+	copies  []*disk.Mem   // of the disk, taken earlier
+	process *process      // nil while the replica is down
+	endedAt time.Duration // its last process
+	starts  int           // planned so far; only the last one happens
 
 	// amnesiac: the disk may have lost acknowledged data, and has not been proven since.
 	amnesiac bool

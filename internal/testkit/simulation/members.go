@@ -103,14 +103,37 @@ func (w *world) poll() {
 	files, epoch := len(w.listings), w.history.epoch
 	for _, m := range w.machines {
 		m.receive(func(p *process) {
-			p.node.Read(func(current bool) {
+			p.report(func(report roster.Report) {
+				if len(w.listings) == files && w.history.epoch == epoch {
+					w.takeStep(report)
+				}
+			})
+		})
+	}
+}
+
+// report calls take if the process leads.
+func (p *process) report(take func(roster.Report)) {
+	asked := p.now
+	p.node.Read(func(current bool) {
+		p.later(0, func() {
+			p.node.CallRoll(func(present consensus.Set) {
 				p.later(0, func() {
-					if report, err := p.node.Members(); err == nil && current && len(w.listings) == files && w.history.epoch == epoch {
-						w.takeStep(report)
+					if report, err := p.node.Members(present); err == nil && current {
+						p.checkWellSince(report, asked)
+						take(report)
 					}
 				})
 			})
 		})
+	})
+}
+
+func (w *world) checkWellSince(report roster.Report, asked time.Duration) {
+	for _, member := range report.Members {
+		if m := w.byAddress[member.Address]; report.Health[member.ID] == roster.Well && m != nil && m.process == nil && m.endedAt < asked {
+			violated("member %d is reported well, and had stopped %v before the question", member.ID, asked-m.endedAt)
+		}
 	}
 }
 

@@ -81,7 +81,7 @@ func (w *world) class() topology.Class {
 }
 
 func (p *process) end() {
-	p.process = nil
+	p.process, p.endedAt = nil, p.now
 	p.abandonSnapshot()
 	p.store.Close()
 }
