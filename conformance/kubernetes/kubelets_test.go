@@ -58,7 +58,7 @@ func checkedReport(t *testing.T, args ...string) (report kubelets.Report) {
 		t.Errorf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
 	}
 	counts := report.Seconds.Counts()
-	for _, bad := range []string{record.WrongAnswers, record.Undelivered, record.Unchecked, record.DeadNodes} {
+	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes} {
 		if counts[bad] != 0 {
 			t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
 		}

@@ -42,7 +42,7 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time) (*
 
 // Merge judges several parts as one drill.
 func Merge(parts []Played) (*Report, error) {
-	all := Played{Start: parts[0].Start, Flood: parts[0].Flood}
+	all := Played{Start: parts[0].Start, Flood: parts[0].Flood, LeaseCaches: map[string]fleet.LeaseCache{}}
 	for _, part := range parts {
 		if !part.Start.Equal(all.Start) || part.Flood != all.Flood {
 			return nil, errors.New("the parts differ in their start, or in the length of their flood")
@@ -52,6 +52,10 @@ func Merge(parts []Played) (*Report, error) {
 				return nil, fmt.Errorf("the part %q is given twice", load.Part)
 			}
 			all.Loads = append(all.Loads, load)
+		}
+		for apiserver, cache := range part.LeaseCaches {
+			known := all.LeaseCaches[apiserver]
+			all.LeaseCaches[apiserver] = fleet.LeaseCache{Lists: max(cache.Lists, known.Lists), EndedWatches: max(cache.EndedWatches, known.EndedWatches)}
 		}
 		for second, sample := range part.Seconds {
 			all.Seconds.Add(second, sample)

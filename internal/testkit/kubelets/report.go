@@ -38,6 +38,8 @@ type Played struct {
 	Flood   time.Duration `json:"flood_ns"`
 	Loads   []fleet.Load  `json:"loads"` // one for each part
 	Seconds record.Record `json:"seconds"`
+
+	LeaseCaches map[string]fleet.LeaseCache `json:"lease_caches"` // by apiserver, of those that were watched
 }
 
 func newReport(o Played) *Report {
@@ -56,7 +58,7 @@ func newReport(o Played) *Report {
 	}
 	r.checkFlow(report.Promise, record.Leases, 0.999, r.LeaseP99, 100*time.Millisecond)
 	counts := seconds.Counts()
-	for _, count := range []string{record.DeadNodes, record.WrongAnswers, record.Undelivered, record.Unchecked} {
+	for _, count := range []string{record.DeadNodes, record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked} {
 		r.check(report.Promise, "no "+count, humanize.Comma(counts[count]), counts[count] == 0)
 	}
 	r.checkFlow(report.Gate, record.Leases, 0.9999, r.LeaseP99, 25*time.Millisecond)
@@ -112,6 +114,10 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "WRONG\t%q\n", wrong)
 	}
 	fmt.Fprintf(table, "\nThe nodes sent 99%% of their renewals within %s of when they were due.\n", report.Time(r.Seconds.Flow(record.Leases).Lateness.Percentile(99)))
+	for _, apiserver := range slices.Sorted(maps.Keys(r.LeaseCaches)) {
+		cache := r.LeaseCaches[apiserver]
+		fmt.Fprintf(table, "The apiserver %q has made %d lists of the store's Leases, and ended %d slow watches of them.\n", apiserver, cache.Lists, cache.EndedWatches)
+	}
 	usage := r.Seconds.Store()
 	for _, role := range slices.Sorted(maps.Keys(usage)) {
 		fmt.Fprintf(table, "%s\t%.1f cores\t%s\n", role, r.Cores[role], humanize.IBytes(uint64(usage[role].ResidentBytes)))

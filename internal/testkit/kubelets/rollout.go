@@ -56,7 +56,13 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 	if err != nil {
 		return nil, err
 	}
-	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{Admin: admin, Fronts: kit.Fronts(), NodeTLS: kit.NodeTLS}}
+	store, prefix, err := kit.LeaseStore()
+	if err != nil {
+		return nil, err
+	}
+	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{
+		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: kit.Fronts(), NodeTLS: kit.NodeTLS,
+	}}
 	fmt.Fprintf(o.Progress, "Registering %d nodes.\n", o.Load.Nodes)
 	if err := nodes.Join(ctx); err != nil {
 		nodes.Close()
@@ -87,6 +93,7 @@ func (o *Rollout) play(ctx context.Context, start time.Time, nodes *fleet.Fleet,
 	flood.Wait()
 	fmt.Fprintln(o.Progress, "Checking what is stored.")
 	nodes.Audit(ctx)
+	caches := map[string]fleet.LeaseCache{nodes.APIServer: nodes.LeaseCache(ctx)}
 	seconds.Add(len(seconds), nodes.Take())
-	return newReport(Played{Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds})
+	return newReport(Played{Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds, LeaseCaches: caches})
 }

@@ -3,11 +3,11 @@ package fleet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -20,42 +20,16 @@ import (
 // stalledAfter is how long the audit waits for watches that owe writes and bring none.
 const stalledAfter = 15 * time.Second
 
-// watchAsAdmin lists the Leases and the Nodes first, as an informer does. An apiserver ends a watch that
-// is still sending thousands of objects when their changes pile up behind them.
 func (f *Fleet) watchAsAdmin(ctx context.Context) error {
-	nodes, leases := f.Admin.CoreV1().Nodes(), f.Admin.CoordinationV1().Leases(corev1.NamespaceNodeLease)
-	nodeList, err := nodes.List(ctx, metav1.ListOptions{Limit: 1})
-	if err != nil {
-		return err
+	if err := f.watchStore(ctx); err != nil {
+		return fmt.Errorf("list the Leases at the store: %w", err)
 	}
-	leaseList, err := leases.List(ctx, metav1.ListOptions{})
-	if err != nil {
-		return err
-	}
-	seen, renewals := make([]int64, f.Nodes), f.recorder.Flow(record.Leases)
-	noteRenewal := func(lease metav1.Object) (unseen bool) {
-		if node, c := f.named(lease.GetName()); c != nil {
-			unseen, seen[node] = seen[node] < revision(lease), revision(lease)
-			c.tell(&c.news.Renewals, Sighting{Node: node, Number: seen[node]})
-		}
-		return unseen
-	}
-	for i := range leaseList.Items {
-		noteRenewal(&leaseList.Items[i])
-	}
-	watches := []*watcher{
-		{start: nodes.Watch, version: nodeList.ResourceVersion, see: f.seeReadiness},
-		{start: leases.Watch, version: leaseList.ResourceVersion, see: func(lease metav1.Object) {
-			if noteRenewal(lease) {
-				renewals.Deliver(time.Since(renewed(lease.(*coordinationv1.Lease))))
-			}
-		}},
-	}
+	watches := []*watcher{f.leaseWatcher(), {start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness}}
 	for _, namespace := range f.namespaces() {
 		if !f.WatchEvents {
 			break
 		}
-		watches = append(watches, &watcher{start: f.watchEvents(namespace), once: true, see: func(event metav1.Object) {
+		watches = append(watches, &watcher{start: bulkWatch(f.Admin.CoreV1().RESTClient(), namespace, "events"), once: true, see: func(event metav1.Object) {
 			if s, c := f.sight(event.(*corev1.Event)); c != nil {
 				c.tell(&c.news.Events, s)
 			}
@@ -68,7 +42,18 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 func (f *Fleet) sight(event *corev1.Event) (Sighting, *crewProcess) {
 	node, c := f.named(event.ReportingInstance)
 	v := versionOf(event)
-	return Sighting{node, int64(v.event), v.count, strings.HasSuffix(event.Namespace, quietNamespace), time.Now().UnixNano()}, c
+	return Sighting{Node: node, Number: int64(v.event), Count: v.count, Quiet: strings.HasSuffix(event.Namespace, quietNamespace), At: time.Now().UnixNano()}, c
+}
+
+func (f *Fleet) listNodes(ctx context.Context) (version string, err error) {
+	list, err := f.Admin.CoreV1().Nodes().List(ctx, metav1.ListOptions{})
+	if err != nil {
+		return "", err
+	}
+	for i := range list.Items {
+		f.seeReadiness(&list.Items[i])
+	}
+	return list.ResourceVersion, nil
 }
 
 func (f *Fleet) seeReadiness(object metav1.Object) {
@@ -88,12 +73,13 @@ func (f *Fleet) Audit(ctx context.Context) {
 	for i := range f.marked {
 		f.marked[i].Store(true) // it renews no more, so it may be marked
 	}
-	for owed, since := f.undelivered(), time.Now(); owed > 0; {
+	for owed, since := f.undelivered(), time.Now(); owed.all() > 0; {
 		if time.Since(since) > stalledAfter || !pause.For(ctx, 200*time.Millisecond) {
-			f.recorder.Count(record.Undelivered, owed)
+			f.recorder.Count(record.Undelivered, owed.ByAPIServers)
+			f.recorder.Count(UndeliveredByStore, owed.ByStore)
 			break
 		}
-		if left := f.undelivered(); left < owed {
+		if left := f.undelivered(); left.all() < owed.all() {
 			owed, since = left, time.Now()
 		}
 	}
@@ -107,15 +93,16 @@ func (f *Fleet) Audit(ctx context.Context) {
 	}
 }
 
-func (f *Fleet) undelivered() int64 {
-	var all atomic.Int64
+func (f *Fleet) undelivered() Owed {
+	var byAPIServers, byStore atomic.Int64
 	f.inEachCrew(func(c *crewProcess) error {
-		var owed int64
+		var owed Owed
 		err := errors.Join(c.exchange(&f.recorder), c.call("Undelivered", struct{}{}, &owed))
-		all.Add(owed)
+		byAPIServers.Add(owed.ByAPIServers)
+		byStore.Add(owed.ByStore)
 		return err
 	})
-	return all.Load()
+	return Owed{byAPIServers.Load(), byStore.Load()}
 }
 
 // A listing has the objects of each crew's nodes.

@@ -10,16 +10,17 @@ import (
 	"k8s.io/apimachinery/pkg/runtime/serializer/protobuf"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/kubernetes/scheme"
+	"k8s.io/client-go/rest"
 )
 
 const mostChangeBytes, changesAhead = 2 << 20, 1024
 
-// watchEvents is client-go's Watch with buffers. That one passes each change between goroutines by itself, and takes
+// bulkWatch is client-go's Watch with buffers. That one passes each change between goroutines by itself, and takes
 // less than half of what an apiserver can send, so the drill would measure its own watcher.
-func (f *Fleet) watchEvents(namespace string) func(context.Context, metav1.ListOptions) (watch.Interface, error) {
+func bulkWatch(client rest.Interface, namespace, resource string) func(context.Context, metav1.ListOptions) (watch.Interface, error) {
 	return func(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
 		o.Watch = true
-		body, err := f.Admin.CoreV1().RESTClient().Get().Namespace(namespace).Resource("events").VersionedParams(&o, scheme.ParameterCodec).Stream(ctx)
+		body, err := client.Get().Namespace(namespace).Resource(resource).VersionedParams(&o, scheme.ParameterCodec).Stream(ctx)
 		if err != nil {
 			return nil, err
 		}

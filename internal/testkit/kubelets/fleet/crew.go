@@ -93,9 +93,9 @@ func (c *Crew) StopWriting(struct{}, *struct{}) error {
 
 // News is what the administrator has seen of a crew's nodes.
 type News struct {
-	Events   []Sighting
-	Renewals []Sighting // whose Number is a revision
-	Marks    []Sighting // of Nodes, which were acknowledged
+	Events                   []Sighting
+	Renewals, StoredRenewals []Sighting // at an apiserver and at the store. Their Number is a revision
+	Marks                    []Sighting // of Nodes, which were acknowledged
 }
 
 // A Sighting is one version of a node's object.
@@ -104,6 +104,7 @@ type Sighting struct {
 	Number int64
 	Count  int32
 	Quiet  bool
+	Listed bool  // a renewal was, and no watch brought it
 	At     int64 // in Unix nanoseconds: when an Event was seen, or what a listed Lease says
 }
 
@@ -119,7 +120,14 @@ func (c *Crew) Exchange(news News, notes *Notes) error {
 		c.notes.deliver(flow, time.Unix(0, s.At).Sub(c.nodes[s.Node-c.First].ledger.deliver(s.version())))
 	}
 	for _, s := range news.Renewals {
-		c.nodes[s.Node-c.First].heartbeat.seen.Store(s.Number)
+		if n := c.nodes[s.Node-c.First]; !n.heartbeat.atAPIServer.add(s) {
+			c.notes.wrong("the apiserver gave revision %d of the Lease %s twice, or after a later one", s.Number, n.name)
+		}
+	}
+	for _, s := range news.StoredRenewals {
+		if n := c.nodes[s.Node-c.First]; !n.heartbeat.atStore.add(s) {
+			c.notes.wrong("the store gave revision %d of the Lease %s twice, or after a later one", s.Number, n.name)
+		}
 	}
 	for _, s := range news.Marks {
 		c.nodes[s.Node-c.First].markStored.Store(s.Number)
@@ -128,17 +136,21 @@ func (c *Crew) Exchange(news News, notes *Notes) error {
 	return nil
 }
 
-// Undelivered counts the acknowledged writes that no watch has brought, after StopWriting.
-func (c *Crew) Undelivered(_ struct{}, owed *int64) error {
+// Owed counts the acknowledged writes that watches have not brought.
+type Owed struct{ ByAPIServers, ByStore int64 }
+
+func (o Owed) all() int64 { return o.ByAPIServers + o.ByStore }
+
+// Undelivered must follow StopWriting.
+func (c *Crew) Undelivered(_ struct{}, owed *Owed) error {
 	for _, n := range c.nodes {
 		if c.WatchEvents {
-			*owed += n.ledger.undelivered()
+			owed.ByAPIServers += n.ledger.undelivered()
 		}
-		if n.heartbeat.seen.Load() < revision(n.heartbeat.lease) {
-			*owed++
-		}
+		owed.ByAPIServers += n.heartbeat.atAPIServer.lacks(n.heartbeat.acknowledged)
+		owed.ByStore += n.heartbeat.atStore.lacks(n.heartbeat.acknowledged)
 		if n.markSeen.Load() < n.markStored.Load() {
-			*owed++
+			owed.ByAPIServers++
 		}
 	}
 	return nil

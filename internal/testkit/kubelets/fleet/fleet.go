@@ -2,7 +2,7 @@
 //
 // Each node has a certificate, one HTTP/2 connection, watches of its Node and its pods, a Lease, and Events.
 // The nodes are divided among processes, a Crew in each. In the Fleet's own process an administrator watches
-// the Leases, Events and Nodes straight at an apiserver, and lists them at the end.
+// the Leases, Events and Nodes straight at an apiserver, and lists them at the end. It also watches the Leases at the store.
 package fleet
 
 import (
@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
 	rbacv1 "k8s.io/api/rbac/v1"
@@ -69,9 +70,12 @@ func (l Load) nodeName(number int) string { return l.own("node-") + strconv.Itoa
 
 // A Cluster is what the nodes join.
 type Cluster struct {
-	Admin   kubernetes.Interface
-	Fronts  []string // addresses, over which the nodes spread as behind a load balancer
-	NodeTLS func(node string) (rest.TLSClientConfig, error)
+	Admin       kubernetes.Interface
+	APIServer   string // the administrator's
+	LeaseStore  *clientv3.Client
+	StorePrefix string
+	Fronts      []string // addresses, over which the nodes spread as behind a load balancer
+	NodeTLS     func(node string) (rest.TLSClientConfig, error)
 }
 
 // A Fleet is the nodes of one drill.
@@ -171,6 +175,7 @@ func (f *Fleet) Close() {
 	for _, c := range f.crews {
 		_ = c.cmd.Wait() // it was killed
 	}
+	_ = f.LeaseStore.Close() // it only reads
 }
 
 // named returns a node's number and its crew, which is nil if the fleet has no such node.

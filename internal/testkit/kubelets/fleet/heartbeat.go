@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -30,7 +29,9 @@ type heartbeat struct {
 
 	lease   *coordinationv1.Lease // the last that an answer held
 	inDoubt []time.Time           // the renewals sent since then, which may have been applied
-	seen    atomic.Int64          // the latest revision that the administrator's watch brought
+
+	acknowledged         []int64 // the revisions of its renewals
+	atAPIServer, atStore trail
 }
 
 func (h *heartbeat) create(ctx context.Context, owner *corev1.Node) (err error) {
@@ -67,7 +68,7 @@ func (h *heartbeat) update(ctx context.Context, at time.Time) error {
 		if stored.UID != lease.UID || !renewed(stored).Equal(at) || revision(stored) <= revision(lease) && !renewed(h.lease).Equal(at) {
 			h.notes.wrong("the update of the Lease %v was answered with %v", lease, stored)
 		}
-		h.lease, h.inDoubt = stored, nil
+		h.lease, h.inDoubt, h.acknowledged = stored, nil, append(h.acknowledged, revision(stored))
 	case apierrors.IsConflict(err):
 		if len(h.inDoubt) == 0 {
 			h.notes.wrong("the Lease %s had a conflict, though every earlier update had been answered", lease.Name)

@@ -17,9 +17,12 @@ import (
 // rewatchAfter is a reflector's first pause, which it stretches at random up to twice as long.
 const rewatchAfter = 800 * time.Millisecond
 
-// A watcher keeps one watch open, as an informer does. It begins with the objects that exist.
+// A watcher keeps one watch open, as an informer does.
 type watcher struct {
-	start    func(context.Context, metav1.ListOptions) (watch.Interface, error)
+	start func(context.Context, metav1.ListOptions) (watch.Interface, error)
+	// list reads the objects that exist, and returns their version. Without it the watch begins with those. They come
+	// in no order of versions, so that a watch which broke among them could not be resumed: only one of a single object, or of none, may do that.
+	list     func(context.Context) (version string, err error)
 	selector string
 	see      func(metav1.Object)
 	once     bool // it must see no change twice, so it ends where another would list again
@@ -40,20 +43,29 @@ func keepWatching(ctx context.Context, count func(name string), watches ...*watc
 }
 
 func (w *watcher) open(ctx context.Context) (err error) {
+	if w.version == "" && w.list != nil {
+		if w.version, err = w.list(ctx); err != nil {
+			return err
+		}
+	}
 	w.stream, err = w.start(ctx, metav1.ListOptions{FieldSelector: w.selector, ResourceVersion: w.version, AllowWatchBookmarks: true})
 	return err
 }
 
-// follow reads the open watch, and resumes it whenever it breaks, until ctx ends.
+// follow reads the open watch, and resumes it whenever it breaks, until ctx ends. Like a reflector, it pauses only after a failure,
+// or a short watch that brought nothing. An apiserver ends a watch that is a hundred changes behind, and a pause would leave it further behind each time.
 func (w *watcher) follow(ctx context.Context, count func(name string)) {
-	for {
-		if err := w.read(); apierrors.IsResourceExpired(err) {
+	for ctx.Err() == nil {
+		from, began := w.version, time.Now()
+		err := w.read()
+		if apierrors.IsResourceExpired(err) {
 			count(record.Relists)
 			if w.version = ""; w.once {
 				return
 			}
 		}
-		for open := false; !open; open = w.open(ctx) == nil {
+		sound := err == nil && (w.version != from || time.Since(began) >= time.Second)
+		for open := sound && w.open(ctx) == nil; !open; open = w.open(ctx) == nil {
 			if !pause.For(ctx, rewatchAfter+rand.N(rewatchAfter)) {
 				return
 			}

@@ -63,8 +63,9 @@ func (f Flags) Check(apiservers, gateways int) error {
 // A Kit is a directory with the certificates that kubeadm would make for some Servers, and an administrator's kubeconfig. It is safe for concurrent use.
 type Kit struct {
 	Servers
-	dir       string
-	authority *authority
+	dir        string
+	authority  *authority
+	leaseStore storeAccess
 }
 
 func newKit(servers Servers, dir string) (_ *Kit, err error) {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"k8s.io/client-go/rest"
+
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -50,6 +52,16 @@ func Open(dir string) (_ *Kit, err error) {
 	if json.Unmarshal(text, &k.Servers) != nil || k.Check(len(k.APIServers), len(k.Gateways)) != nil {
 		return nil, fmt.Errorf("%s does not name a drill's servers", k.path(serversFile))
 	}
+	cluster, err := topology.Load(k.clusterFile())
+	if err != nil {
+		return nil, err
+	}
+	endpoints := cluster.Endpoints(cluster.Owner([]byte(cluster.EtcdPrefix + "leases/")))
+	if len(endpoints) == 0 {
+		endpoints = cluster.Endpoints(nil)
+	}
+	client := trust.Files(k.storeCerts(), trust.Client, storeClient)
+	k.leaseStore = storeAccess{endpoints, cluster.EtcdPrefix, rest.TLSClientConfig{CAFile: client.CA, CertFile: client.Cert, KeyFile: client.Key}}
 	k.authority, err = openAuthority(k.pair("ca"))
 	return k, err
 }

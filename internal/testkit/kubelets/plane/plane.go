@@ -53,6 +53,7 @@ func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 	}
 	storeFlags, err := p.startStore(ctx)
 	if err == nil {
+		p.leaseStore = leaseAccess(storeFlags)
 		err = p.startAPIServers(ctx, storeFlags)
 	}
 	if err == nil {
