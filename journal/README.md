@@ -22,7 +22,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-statuses](gateway-statuses.md): Nodes' writes of statuses have a gate of their own.
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
 - [the-largest-cluster](the-largest-cluster.md): The whole target ran on 15 stores, with every apiserver watching every drill.
-- [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the watches of their Leases fell behind.
+- [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the drill's own watcher of their Leases fell behind.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 - [gateway-loops](gateway-loops.md): A few loops serve all nodes, and take the whole flood.
 - [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.

@@ -27,7 +27,30 @@ The first question has no answer: these machines are noisier than the one was, a
 - **The gateways' network, first.** With six gateways, each tunnel took 91 to 94% of a core, while the gateway took about two of eight. I had also put the lease routers on those machines, against the manual's advice.
   The last run doubled the gateways, moved the lease routers beside the apiservers, and dropped the watchers of Events. I changed all three at once, so I cannot say what each gave.
 - **The drill's watches at the apiservers.** In both large runs the twelve parts' watches broke over 1,200 times and listed again over 70 times. The drill counted 3,014,853 writes as never delivered in the first, and 2,245 in the second.
-  The controller manager's own watch did not fall 40 s behind. I guess that an apiserver closes watchers which fall behind 6,000 renewals a second, but I did not collect its metrics, so our routers are not cleared. **The next large run must settle this first.**
+  The controller manager's own watch did not fall 40 s behind. I guess that an apiserver closes watchers which fall behind 6,000 renewals a second, but I did not collect its metrics, so our routers are not cleared. [That was settled later](#where-the-writes-went).
 - **Not the store's CPU.** At 149,000 a second, the machine with a replica of each of the three stripes that I looked at used 1.7 cores for them, and the lease leader 0.5.
 
 I had expected the apiservers' memory or the nodes' 120,000 watches to fail first. Each apiserver held about 6 GB, and changes to Nodes arrived with a p99 of 60 ms in the last run.
+
+## Where the writes went
+
+The fault was in the drill's watcher. The saved reports show that each part's watch broke about every 1.5 s, from minutes before the flood.
+
+1. An apiserver ends a watch of Leases that is 100 changes behind, which is 17 ms at 6,000 a second. A reflector resumes at once. Ours paused for 0.8 to 1.6 s, so each watch began further behind, and was ended again.
+2. The apiserver keeps 102,400 changes, which is **17 s**. Then the watcher's version expired.
+3. It began again with no version, in place of a list. Such a watch sends the objects in the order of their names. If it broke among them, the watcher resumed from the last one's version, and so skipped every Lease with an older one.
+   Only a node's last renewal was checked, so that showed only near the end. The three parts that missed writes had all expired in the last seven seconds.
+
+We rebuilt one part on four busy cores: 500 nodes, beside a program that wrote 60,000 other Leases at 6,000 a second. In every run the apiserver listed the store once, so its own watch never failed.
+
+| | Runs | Watches broken | Lease delivery p99 |
+|---|--:|--:|--:|
+| The old watcher | 4 | 16 to 28 | 12 to 17 s |
+| One that resumes at once, reads through buffers, and lists | 1 | 1 | 43 ms |
+| That, in a process that is stopped for 300 ms in every 600 | 1 | 4 | 317 ms |
+
+None of the old watcher's four runs missed a write, so we took step 3 by hand. A watch with no version, cut after 1,000 of 60,001 Leases and resumed, brought only 6,991 more.
+That the 2,245 were lost in this way is therefore an inference. The drill now settles it by itself: it checks every acknowledged renewal at the store and at the apiserver, and prints how often that apiserver listed the store and ended watches.
+The apiserver also ended the controller manager's watch, 29 to 165 times in a run, and that marked no node.
+
+The 3,014,853 of the first large run were Events. Their watches got about 800 of 10,000 a second through the full tunnels. After about 13 s the store said that their revision was compacted, as the apiservers' logs show, and a watcher of Events does not list again.
