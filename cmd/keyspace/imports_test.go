@@ -40,6 +40,7 @@ var mayImport = map[string]string{
 	"shardapi":  "packing roster version",
 	"roster":    "codec",
 	"etcdwire":  "shardapi",
+	"held":      "etcdwire warm",
 	"admission": "etcdwire",
 	"access":    "admission",
 	"quota":     "admission",
@@ -51,7 +52,7 @@ var mayImport = map[string]string{
 
 	// A Raft group's client: a router, a command, or a stripe's replica at its ordering group.
 	"session":     "link presence topology warm",
-	"shardclient": "session",
+	"shardclient": "held session",
 
 	// The replica's side and the router's side.
 	"wal":        "disk version",

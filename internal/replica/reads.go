@@ -9,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/threads"
@@ -34,10 +35,11 @@ func bulkReaders() int { return max(1, threads.Most()/2) }
 // A reader serves the reads of one connection.
 type reader struct {
 	*core
-	conn  *link.Conn
-	claim *claim
-	bulk  bool
-	open  openReads
+	conn    *link.Conn
+	claim   *claim
+	bulk    bool
+	open    openReads
+	omitter held.Omitter
 
 	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
 
@@ -67,7 +69,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		switch {
 		case err != nil:
 			return
-		case kind == shardapi.FrameCancel:
+		case kind == shardapi.FrameCancel || kind == shardapi.FrameOffers:
 		case q.Op == shardapi.OpVouch && c.vouches(q.Reign):
 			r.reply(q, shardapi.Reply{})
 		case q.Op == shardapi.OpVouch:
@@ -88,12 +90,15 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 	}
 }
 
-// take opens the read that a frame brings, or calls off the one that it names.
+// take opens the read that a frame brings, calls off the one that it names, or notes its offers.
 func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 	if kind == shardapi.FrameCancel {
 		id := codec.NewReader(payload)
 		r.open.end(id.Uint())
 		return q, id.Err()
+	}
+	if kind == shardapi.FrameOffers {
+		return q, r.omitter.Offered(payload)
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
@@ -220,6 +225,7 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 	if !r.isQuick(q.Op) {
 		asker.GoesOn = r.betweenSteps(q.ctx)
 	}
+	asker.Omit = r.omitter.For(q.Held)
 	reply := r.store.Load().ReadFor(asker, q.Op, q.Body, buf)
 	if q.Op == shardapi.OpRevisionAge && reply.Code == shardapi.OK && !r.isTrueAge(reply.Body) {
 		return shardapi.Reply{Code: shardapi.Compacted}

@@ -103,7 +103,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
 	s.groups = map[string]*shardclient.Client{}
-	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store}
+	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store, OwnBytes: r.historyBytes / 4}
 	s.client = stripes.Connect(options, func(o shardclient.Options) *shardclient.Client {
 		o.Log = r.log.With("shard", o.Shard.Name)
 		group := shardclient.New(o)

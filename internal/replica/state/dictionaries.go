@@ -98,6 +98,9 @@ func (x *execution) listDictionaries() {
 type unpacker struct {
 	askerHolds []packing.ID
 	askerIsFar bool
+	omit       func(kv *etcdwire.KeyValue, previous bool)
+	omitting   etcdwire.KeyValue
+	omitted    int // bytes of the reply
 	edits      []byte
 	plain      [2][]byte // room for a value and for the one that it replaced
 	damaged    bool      // a value did not unpack, so the reply must not be sent
@@ -135,12 +138,25 @@ func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int)
 	return 0
 }
 
+// omitHeld leaves out a value that has been fitted to the asker, if that holds it. It returns the bytes saved.
+func (x *execution) omitHeld(kv *etcdwire.KeyValue, previous bool) (saved int) {
+	if x.omit == nil {
+		return 0
+	}
+	x.omitting = *kv // kv would else escape to the heap
+	x.omit(&x.omitting, previous)
+	saved = len(kv.Value) - len(x.omitting.Value)
+	*kv, x.omitting, x.omitted = x.omitting, etcdwire.KeyValue{}, x.omitted+saved
+	x.reader.Copied(saved)
+	return saved
+}
+
 // minEditedBytes is the size of a previous value, as it would be sent, below which edits save too little for their time.
 const minEditedBytes = 512
 
 // editsFor returns the edits that make prev's value of kv's, if the asker is better sent those. Both have been fitted to it.
 func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
-	if !x.askerIsFar || len(x.askerHolds) == 0 || prev == nil || len(kv.Value) == 0 ||
+	if !x.askerIsFar || len(x.askerHolds) == 0 || prev == nil || prev.Held || len(kv.Value) == 0 ||
 		len(prev.Value) < minEditedBytes || len(prev.Value) > packing.MaxValueBytes {
 		return nil
 	}

@@ -32,11 +32,12 @@ func (x *execution) answerGet(key []byte, v *mvcc.Version) {
 		x.out = etcdwire.AppendAbsent(x.out)
 	case v.PlainSize()+keyValueOverhead > CheapReadWork:
 		x.out = etcdwire.AppendLarge(x.out)
-	case len(x.out) > shardapi.PageBytes-CheapReadWork:
+	case len(x.out)+x.omitted > shardapi.PageBytes-CheapReadWork:
 		x.out = etcdwire.AppendPassed(x.out)
 	default:
 		kv := v.KeyValue()
 		x.fitToAsker(&x.plain[0], &kv)
+		x.omitHeld(&kv, false)
 		x.out = etcdwire.AppendFound(x.out, kv)
 		x.reader.Copied(len(kv.Value))
 	}

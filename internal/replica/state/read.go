@@ -38,6 +38,8 @@ type Asker struct {
 	Dictionaries []packing.ID
 	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
 	Far bool
+	// Omit, unless it is nil, may put a reference in place of a value of a get or a change, if the asker holds that.
+	Omit func(kv *etcdwire.KeyValue, previous bool)
 	// GoesOn, unless it is nil, is called between the steps of a long read, with no lock held. If it reports false, the answer is Resend.
 	GoesOn func() bool
 }
@@ -52,7 +54,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 		x = s.beginRead(buf)
 	}
 	defer x.endRead()
-	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
+	x.mostWork, x.askerHolds, x.askerIsFar, x.omit = asker.MostWork, asker.Dictionaries, asker.Far, asker.Omit
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
@@ -99,6 +101,7 @@ func (x *execution) endRead() {
 	}
 	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, shardapi.OK
 	x.askerHolds, x.damaged, x.goesOn, x.repeats = nil, false, nil, false
+	x.omit, x.omitted = nil, 0
 	readExecutions.Put(x)
 }
 
@@ -319,7 +322,11 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 				size += x.fitToAsker(&x.plain[1], prev)
 			}
 		}
-		if edits := x.editsFor(&kv, prev); edits != nil {
+		if prev != nil {
+			size += x.omitHeld(prev, true)
+		}
+		edits := x.editsFor(&kv, prev)
+		if size += x.omitHeld(&kv, false); edits != nil {
 			x.out, size = etcdwire.AppendEditedEvent(x.out, &kv, *prev, edits), size+len(prev.Value)-len(edits)
 		} else {
 			x.out = etcdwire.AppendEvent(x.out, &kv, prev)

@@ -2,8 +2,10 @@ package fanout
 
 import (
 	"context"
+	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -29,6 +31,7 @@ type feedState struct {
 	hurried       bool  // the next poll must not wait
 	rechecking    bool  // serveUnfedLocked is going to run again
 	inFlight      *poll
+	last          *poll     // the latest, unless the feed has skipped history since
 	pageAt        time.Time // when the last page with events came
 }
 
@@ -37,6 +40,7 @@ type feedState struct {
 type poll struct {
 	cover    cover
 	prevKV   bool
+	values   *held.Fed
 	waits    bool
 	hurried  bool
 	cancel   context.CancelFunc
@@ -130,7 +134,12 @@ func (h *Hub) poll(ctx context.Context) bool {
 	f := &h.feed
 	p := &poll{cover: f.cover, prevKV: f.prevInterests > 0, cancel: cancel}
 	p.waits = len(h.unfed) == 0 && !f.hurried
-	f.inFlight = p
+	if last := f.last; last != nil && last.prevKV == p.prevKV && !slices.ContainsFunc(p.cover, func(s span) bool { return !last.cover.holds(s) }) {
+		p.values = last.values
+	} else {
+		p.values = held.NewFed(h.options.HistoryBytes / 2)
+	}
+	f.inFlight, f.last, read.Fed = p, p, p.values
 	request := shardapi.ChangesRequest{From: h.head + 1, PrevKV: p.prevKV, MaxBytes: h.pageBytes(0)}
 	h.mu.Unlock()
 
@@ -205,7 +214,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	}
 	if c.lost > from {
 		h.options.Log.Warn("the watch feed skips history", "from", from, "to", c.lost, "too_large", c.tooLarge)
-		h.head = c.lost - 1
+		h.head, h.feed.last = c.lost-1, nil
 		h.recent.clear()
 		for in := range h.interests.all() {
 			skip(in)

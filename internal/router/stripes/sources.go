@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -75,7 +76,7 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 	request.Wait, request.Follow, request.RevisionBytes = 0, false, maxWholeBytes/max(len(t.sources), 1)
 	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.sources), 1), leastSourceBytes)), 1)
 	for _, l := range t.sources {
-		go t.fill(ctx, l, request)
+		go t.fill(ctx, l, request, q.Fed.Part(len(t.sources)))
 	}
 	go t.followFrontier(ctx, q.MinRevision)
 	return t
@@ -135,9 +136,9 @@ func (l *source) dropThrough(revision int64) {
 }
 
 // fill reads a stripe whenever it is known to have changed, and its source has room.
-func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest) {
+func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest, values *held.Fed) {
 	for ctx.Err() == nil {
-		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk}
+		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk, Fed: values}
 		t.mu.Lock()
 		if len(l.dues) > 0 && l.bytes < request.MaxBytes {
 			request.From, q.MinRevision = l.through+1, l.dues[0].last

@@ -182,23 +182,32 @@ func (e *parsedEvent) parse(b []byte) (err error) {
 	return err
 }
 
+// parseWith is parse, and replaces references.
+func (e *parsedEvent) parseWith(b []byte, values HeldValues) error {
+	err := e.parse(b)
+	if err == nil && (!values.restore(&e.kv) || !values.restore(&e.prev)) {
+		return ErrMalformed
+	}
+	return err
+}
+
 // CutEvents is CutKeyValues for a WatchResponse's events.
-func CutEvents(events []byte, most int) []Stretch {
+func CutEvents(events []byte, most int, values HeldValues) []Stretch {
 	var e parsedEvent
 	return cut(events, most, func(element []byte) (int, bool) {
-		_ = e.parse(element)
+		_ = e.parseWith(element, values)
 		var room [16]byte
 		size := e.plainSize()
-		return len(beginEvent(room[:0], e.kv.Version == 0, size)) + size, e.kv.Packed || e.prev.Packed || e.edits != nil
+		return len(beginEvent(room[:0], e.kv.Version == 0, size)) + size, e.kv.Packed || e.prev.Packed || e.edits != nil || len(values) > 0
 	})
 }
 
 // UnpackEvents appends a WatchResponse's events, with every value plain.
-func UnpackEvents(b, events []byte, dictionaries packing.Set) (_ []byte, err error) {
+func UnpackEvents(b, events []byte, dictionaries packing.Set, values HeldValues) (_ []byte, err error) {
 	var e parsedEvent
 	f := fields{rest: events}
 	for err == nil && f.next() {
-		if err = e.parse(f.data); err == nil {
+		if err = e.parseWith(f.data, values); err == nil {
 			b, err = e.kv.AppendPlain(beginEvent(b, e.kv.Version == 0, e.plainSize()), 2, dictionaries)
 		}
 		if err == nil && e.edits != nil {

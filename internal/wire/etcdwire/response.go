@@ -25,6 +25,7 @@ type KeyValue struct {
 	Key, Value                  []byte
 	Create, Mod, Version, Lease int64
 	Packed                      bool // Value is in the form of package packing, which no client may be sent
+	Held                        bool // Value is a reference of package held, likewise
 }
 
 func (kv *KeyValue) size() int { return kv.sizeWith(len(kv.Value)) }
@@ -42,6 +43,8 @@ func (kv *KeyValue) Append(b []byte, field byte) []byte {
 	valueField := byte(5)
 	if kv.Packed {
 		valueField = packedField
+	} else if kv.Held {
+		valueField = heldField
 	}
 	return AppendInt(AppendBytes(kv.appendHead(b, field, kv.size()), valueField, kv.Value), 6, kv.Lease)
 }
@@ -72,6 +75,8 @@ func (kv *KeyValue) Parse(b []byte) error {
 			kv.Lease = f.number
 		case packedField<<3 | bytesField:
 			kv.Value, kv.Packed = f.data, true
+		case heldField<<3 | bytesField:
+			kv.Value, kv.Held = f.data, true
 		}
 	}
 	if f.bad {

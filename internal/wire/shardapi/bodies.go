@@ -1,7 +1,9 @@
 package shardapi
 
 import (
+	"bytes"
 	"encoding/binary"
+	"sort"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -63,6 +65,12 @@ func ParsePage(b []byte) (Page, error) {
 
 // A KeyRange is the keys from Start up to, but not including, End. An empty End has no bound.
 type KeyRange struct{ Start, End []byte }
+
+// RangesHold reports whether a key is in one of some ranges, which are ascending and disjoint.
+func RangesHold(ranges []KeyRange, key []byte) bool {
+	i := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 })
+	return i > 0 && (len(ranges[i-1].End) == 0 || bytes.Compare(key, ranges[i-1].End) < 0)
+}
 
 // A ChangesRequest asks for history from revision From on.
 type ChangesRequest struct {

@@ -108,6 +108,7 @@ type ReadRequest struct {
 	Reign Reign
 	// Dictionaries are those that the router holds, with which values may be sent packed.
 	Dictionaries []packing.ID
+	Held         *Held // nil if every value must be sent
 	Body         []byte
 }
 
@@ -140,7 +141,7 @@ func (q ReadRequest) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, q.Reign.Leader), q.Reign.Roster), int64(q.Reign.Voters))
-	return append(b, q.Body...)
+	return append(q.Held.append(b), q.Body...)
 }
 
 // ParseReadRequest decodes what ReadRequest.Append wrote.
@@ -153,7 +154,7 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 	q := ReadRequest{
 		Dictionaries: dictionaries,
 		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
-		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Roster: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
+		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Roster: r.Uint(), Voters: int(r.Int())}, Held: readHeld(&r), Body: r.Rest(),
 	}
 	return q, r.Err()
 }

@@ -14,6 +14,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -44,6 +45,8 @@ type Options struct {
 	Docket *session.Docket
 	// Reports says that the Client only carries a stripe's reports to its ordering group. No read need settle those.
 	Reports bool
+	// OwnBytes bounds the values that the Client keeps of its writes and gets, so that replicas need not send them. With 0 it keeps none.
+	OwnBytes int64
 }
 
 // A View is what the Client last heard of its shard.
@@ -69,6 +72,7 @@ type Client struct {
 	running sync.WaitGroup
 	rest    rest
 	feeder  feeder
+	holding holding
 
 	dictionaries dictionaries
 	inbox        inbox
@@ -91,6 +95,9 @@ func New(o Options) *Client {
 	stripes := 0
 	if o.Shard.Whole != nil {
 		stripes = o.Shard.Edition.Stripes
+	}
+	if o.OwnBytes > 0 {
+		c.holding.own = held.NewOwn(o.OwnBytes / int64(max(stripes, 1)))
 	}
 	c.writer = session.NewWriter(session.Options{
 		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, Heard: c.heard,

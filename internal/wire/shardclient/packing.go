@@ -170,8 +170,8 @@ func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
 const leastKeysBytes, leastEventsBytes, mostStretches = 24 << 10, 256 << 10, 4
 
 // unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
-func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
-	if len(set) == 0 || reply.Code != shardapi.OK {
+func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set, values etcdwire.HeldValues) (result, bool) {
+	if len(set)+len(values) == 0 || reply.Code != shardapi.OK {
 		return result{}, false
 	}
 	var head, tail []byte
@@ -180,8 +180,11 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 	switch {
 	case op == shardapi.OpChanges:
 		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
-		head, unpackStretch = reply.Body[:len(reply.Body)-len(changes.Events)], etcdwire.UnpackEvents
-		stretches = etcdwire.CutEvents(changes.Events, min(1+len(changes.Events)/leastEventsBytes, mostStretches))
+		head = reply.Body[:len(reply.Body)-len(changes.Events)]
+		unpackStretch = func(b, events []byte, set packing.Set) ([]byte, error) {
+			return etcdwire.UnpackEvents(b, events, set, values)
+		}
+		stretches = etcdwire.CutEvents(changes.Events, min(1+len(changes.Events)/leastEventsBytes, mostStretches), values)
 	case op.AnswersWithPage():
 		page, _ := shardapi.ParsePage(reply.Body)
 		stretches, tail = etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastKeysBytes, mostStretches)), reply.Body[len(page.KVs):]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/session"
@@ -31,6 +32,8 @@ type Read struct {
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	// Calling recycle is optional, and gives back the reply's body.
 	Partial func(reply shardapi.Reply, recycle func())
+	// Fed, if set, is shared by the reads of one feed, and lets replicas leave out values that the router holds.
+	Fed *held.Fed
 
 	reign shardapi.Reign
 }
@@ -50,6 +53,7 @@ func (c *Client) Borrow(ctx context.Context, q Read) (shardapi.Reply, *link.Buff
 type result struct {
 	shardapi.Reply
 	buffer *link.Buffer
+	refers bool // it answers gets, and may have references to held values
 }
 
 func failure(code shardapi.Code) result { return result{Reply: shardapi.Reply{Code: code}} }
@@ -154,6 +158,9 @@ func (c *Client) await(ctx context.Context, asked question, routes *routes, q Re
 	for target := asked.target; ; {
 		select {
 		case reply := <-asked.answer:
+			if q.Op == shardapi.OpGets {
+				return c.holdGot(q, reply)
+			}
 			return reply
 		case <-ctx.Done():
 			return c.abandoned()

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -66,6 +68,32 @@ type waiter struct {
 	partial      func(shardapi.Reply, func())
 	op           shardapi.Op
 	dictionaries packing.Set // with which its replies may be packed
+	refers       bool        // they may have references
+	fed          *held.Fed
+	own          *held.Own
+}
+
+// receive returns a reply as its reader's own, with the values of a page plain.
+func (w *waiter) receive(conn *link.Conn, reply shardapi.Reply) (r result) {
+	unpacked := false
+	if w.fed != nil && w.refers && reply.Code == shardapi.OK {
+		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
+		if w.fed.Take(changes.Events, w.own, func(values etcdwire.HeldValues) error {
+			if r, unpacked = unpack(w.op, reply, w.dictionaries, values); r.Code != shardapi.OK && len(values) > 0 {
+				return packing.ErrCorrupt
+			}
+			return nil
+		}) != nil {
+			return failure(shardapi.Resend)
+		}
+	} else {
+		r, unpacked = unpack(w.op, reply, w.dictionaries, nil)
+	}
+	if !unpacked {
+		r.Reply, r.refers = reply, w.refers
+		r.Body, r.buffer = conn.Keep(reply.Body)
+	}
+	return r
 }
 
 func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read, answer chan<- result) (id uint64) {
@@ -76,12 +104,12 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 		go l.run(c, target, purpose)
 	}
 	l.lastID++
-	held := c.dictionariesFor(q)
-	l.waiting[l.lastID] = waiter{answer, q.Partial, q.Op, held.set}
+	dictionaries := c.dictionariesFor(q)
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
-	request.Dictionaries = held.ids
+	request.Dictionaries = dictionaries.ids
+	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, own: c.holding.own}
 	if l.takesReadsLocked() {
-		l.conn.Send(shardapi.FrameRead, request.Append)
+		l.sendLocked(c, request)
 	} else {
 		early := request
 		early.Body = bytes.Clone(q.Body)
@@ -92,10 +120,19 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 
 func (l *readLine) takesReadsLocked() bool { return l.conn != nil && len(l.abandoned) < mostAbandoned }
 
-func (l *readLine) sendEarlyLocked() {
+func (l *readLine) sendLocked(c *Client, request shardapi.ReadRequest) {
+	w := l.waiting[request.ID]
+	if request.Held = c.heldFor(l.conn, request, w.fed); request.Held != nil {
+		w.refers = true
+		l.waiting[request.ID] = w
+	}
+	l.conn.Send(shardapi.FrameRead, request.Append)
+}
+
+func (l *readLine) sendEarlyLocked(c *Client) {
 	if l.takesReadsLocked() {
 		for _, request := range l.early {
-			l.conn.Send(shardapi.FrameRead, request.Append)
+			l.sendLocked(c, request)
 		}
 		l.early = nil
 	}
@@ -128,13 +165,13 @@ func (l *readLine) forget(id uint64) {
 }
 
 // answered ends a read, and returns its waiter, which has no channel if there was none.
-func (l *readLine) answered(id uint64) waiter {
+func (l *readLine) answered(c *Client, id uint64) waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.waiting[id]
 	delete(l.waiting, id)
 	delete(l.abandoned, id)
-	l.sendEarlyLocked()
+	l.sendEarlyLocked(c)
 	return w
 }
 
@@ -146,11 +183,7 @@ func (l *readLine) passPartial(conn *link.Conn, a shardapi.ReadAnswer) error {
 	if w.partial == nil {
 		return nil
 	}
-	r, unpacked := unpack(w.op, shardapi.Reply{Revision: a.Reply.Revision, Body: a.Reply.Body}, w.dictionaries)
-	if !unpacked {
-		r.Revision = a.Reply.Revision
-		r.Body, r.buffer = conn.Keep(a.Reply.Body)
-	}
+	r := w.receive(conn, shardapi.Reply{Revision: a.Reply.Revision, Body: a.Reply.Body})
 	if r.Code != shardapi.OK {
 		return packing.ErrCorrupt // the pages after it would leave a gap
 	}
@@ -174,7 +207,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 
 	l.mu.Lock()
 	l.conn = conn
-	l.sendEarlyLocked()
+	l.sendEarlyLocked(c)
 	l.mu.Unlock()
 
 	for {
@@ -190,13 +223,8 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 			if l.passPartial(conn, a) != nil {
 				return
 			}
-		} else if w := l.answered(a.ID); w.answer != nil {
-			r, unpacked := unpack(w.op, a.Reply, w.dictionaries)
-			if !unpacked {
-				r.Reply = a.Reply
-				r.Body, r.buffer = conn.Keep(r.Body)
-			}
-			w.answer <- r
+		} else if w := l.answered(c, a.ID); w.answer != nil {
+			w.answer <- w.receive(conn, a.Reply)
 		}
 	}
 }

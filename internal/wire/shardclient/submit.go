@@ -16,7 +16,9 @@ func (c *Client) Submit(w *session.Write) {
 	if retryAfter, barred := c.Bars(w.Ticket); barred {
 		w.Caller.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 	} else {
-		c.post(session.Submission{Write: w, Packed: c.pack(w)})
+		packed := c.pack(w)
+		c.holdWritten(w, packed)
+		c.post(session.Submission{Write: w, Packed: packed})
 	}
 }
 

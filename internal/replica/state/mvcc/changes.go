@@ -1,9 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
 	"slices"
-	"sort"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -40,7 +38,7 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 			last = v.Mod - 1
 			return false
 		}
-		if previous = v.Mod; contains(ranges, v.Key()) {
+		if previous = v.Mod; shardapi.RangesHold(ranges, v.Key()) {
 			matches++
 			wanted = yield(v) && wanted
 		}
@@ -68,11 +66,6 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 // Changed returns how many keys a revision has changed.
 func (r *Reader) Changed(revision int64) int64 {
 	return r.history.positionOf(revision+1) - r.history.positionOf(revision)
-}
-
-func contains(ranges []shardapi.KeyRange, key []byte) bool {
-	i := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 })
-	return i > 0 && (len(ranges[i-1].End) == 0 || bytes.Compare(key, ranges[i-1].End) < 0)
 }
 
 // positionsByIndex returns the ranges' positions from start up to end, whose

@@ -131,7 +131,7 @@ func (t *trial) checkChanges() {
 	from, last := t.pastRevision(), t.revision
 	var got, want []etcdwire.KeyValue
 	for _, kv := range t.writes {
-		if kv.Mod >= from && contains(ranges, kv.Key) {
+		if kv.Mod >= from && shardapi.RangesHold(ranges, kv.Key) {
 			want = append(want, kv)
 		}
 	}
