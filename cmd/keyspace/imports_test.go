@@ -40,7 +40,8 @@ var mayImport = map[string]string{
 	"shardapi":  "packing roster version",
 	"roster":    "codec",
 	"etcdwire":  "shardapi",
-	"held":      "etcdwire warm",
+	"held":      "brief warm",
+	"brief":     "etcdwire",
 	"admission": "etcdwire",
 	"access":    "admission",
 	"quota":     "admission",
@@ -57,7 +58,7 @@ var mayImport = map[string]string{
 	// The replica's side and the router's side.
 	"wal":        "disk version",
 	"consensus":  "shardapi wal",
-	"state":      "etcdwire warm",
+	"state":      "brief warm",
 	"mirror":     "state",
 	"replica":    "mirror proposer quota relay rounds shardclient state threads topology",
 	"proposer":   "consensus link topology",

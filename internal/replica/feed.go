@@ -39,7 +39,7 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 		}
 		q.Body = request.Append(q.Body[:0])
 		next := r.now()
-		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Far: r.conn.Remote()}, func(reply shardapi.Reply) {
+		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Brief: true}, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
 			r.metrics.changesSent.Add(float64(len(changes.Events)))

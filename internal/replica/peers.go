@@ -69,6 +69,8 @@ func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare)
 	case purpose == link.Writes || policy.Protected:
+	case policy.Floods && purpose == link.Feed:
+		conn.Pace(netpace.FloodFeed)
 	case policy.Floods:
 		conn.Pace(netpace.Flood)
 	default:

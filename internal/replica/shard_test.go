@@ -88,7 +88,7 @@ func startShardIn(t *testing.T, budget int64, cluster *topology.Cluster) *testSh
 func (s *testShard) connect() {
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"),
-		RestAfter: s.restAfter,
+		RestAfter: s.restAfter, OwnBytes: 16 << 20,
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/brief"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -96,14 +97,14 @@ func (x *execution) listDictionaries() {
 
 // An unpacker is the part of an execution that deals with packed values.
 type unpacker struct {
-	askerHolds []packing.ID
-	askerIsFar bool
-	omit       func(kv *etcdwire.KeyValue, previous bool)
-	omitting   etcdwire.KeyValue
-	omitted    int // bytes of the reply
-	edits      []byte
-	plain      [2][]byte // room for a value and for the one that it replaced
-	damaged    bool      // a value did not unpack, so the reply must not be sent
+	askerHolds   []packing.ID
+	askerIsBrief bool
+	brief        brief.Writer
+	omit         func(kv *etcdwire.KeyValue, previous bool)
+	omitting     etcdwire.KeyValue
+	omitted      int       // bytes of the reply
+	plain        [2][]byte // room for a value and for the one that it replaced
+	damaged      bool      // a value did not unpack, so the reply must not be sent
 }
 
 // unpackCost is how many bytes can be copied in the time that one is unpacked.
@@ -125,53 +126,28 @@ func (x *execution) value(v *mvcc.Version) []byte {
 	return x.unpack(&x.plain[0], v.Key(), v.Value())
 }
 
-// fitToAsker unpacks a value into room, unless the asker can. It returns by how much the value will grow there.
-func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int) {
+// fitToAsker unpacks a value into room, unless the asker can.
+func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) {
 	if !kv.Packed {
-		return 0
+		return
 	}
-	id, size := packing.Header(kv.Value)
+	id, _ := packing.Header(kv.Value)
 	if len(x.askerHolds) > 0 && (slices.Contains(x.askerHolds, id) || slices.Contains(x.askerHolds, x.store.Dictionaries().For(id).ID())) {
-		return size - len(kv.Value)
+		return
 	}
 	kv.Value, kv.Packed = x.unpack(room, kv.Key, kv.Value), false
-	return 0
 }
 
-// omitHeld leaves out a value that has been fitted to the asker, if that holds it. It returns the bytes saved.
-func (x *execution) omitHeld(kv *etcdwire.KeyValue, previous bool) (saved int) {
+// omitHeld leaves out a value that has been fitted to the asker, if that holds it.
+func (x *execution) omitHeld(kv *etcdwire.KeyValue, previous bool) {
 	if x.omit == nil {
-		return 0
+		return
 	}
 	x.omitting = *kv // kv would else escape to the heap
 	x.omit(&x.omitting, previous)
-	saved = len(kv.Value) - len(x.omitting.Value)
+	saved := len(kv.Value) - len(x.omitting.Value)
 	*kv, x.omitting, x.omitted = x.omitting, etcdwire.KeyValue{}, x.omitted+saved
 	x.reader.Copied(saved)
-	return saved
-}
-
-// minEditedBytes is the size of a previous value, as it would be sent, below which edits save too little for their time.
-const minEditedBytes = 512
-
-// editsFor returns the edits that make prev's value of kv's, if the asker is better sent those. Both have been fitted to it.
-func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
-	if !x.askerIsFar || len(x.askerHolds) == 0 || prev == nil || prev.Held || len(kv.Value) == 0 ||
-		len(prev.Value) < minEditedBytes || len(prev.Value) > packing.MaxValueBytes {
-		return nil
-	}
-	from, to := kv.Value, prev.Value
-	if kv.Packed {
-		from = x.unpack(&x.plain[0], kv.Key, from)
-	}
-	if prev.Packed {
-		to = x.unpack(&x.plain[1], prev.Key, to)
-	}
-	var ok bool
-	if x.edits, ok = packing.AppendEdits(x.edits[:0], from, to, len(prev.Value)*3/4); !ok {
-		return nil
-	}
-	return x.edits
 }
 
 // secretsSegment is in the key of every Kubernetes Secret, whatever the apiserver's prefix.

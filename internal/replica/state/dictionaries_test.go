@@ -3,16 +3,14 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"google.golang.org/protobuf/proto"
-
 	"example.com/keyspace.git/internal/testkit/randomreq"
+	"example.com/keyspace.git/internal/wire/brief"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -45,12 +43,12 @@ func (s *shard) readUnpacking(set packing.Set, op shardapi.Op, body []byte) shar
 	if op != shardapi.OpChanges && !op.AnswersWithPage() {
 		set = nil
 	}
-	reply, err := s.ReadFor(Asker{Dictionaries: set.IDs(), Far: true}, op, body, nil), error(nil)
+	reply, err := s.ReadFor(Asker{Dictionaries: set.IDs(), Brief: true}, op, body, nil), error(nil)
 	switch {
-	case reply.Code != shardapi.OK || set == nil:
+	case reply.Code != shardapi.OK || set == nil && op != shardapi.OpChanges:
 	case op == shardapi.OpChanges:
 		changes, _ := shardapi.ParseChanges(reply.Body)
-		changes.Events, err = etcdwire.UnpackEvents(nil, changes.Events, set)
+		changes.Events, err = brief.Expand(make([]byte, 0, brief.PlainSize(changes.Events)), changes.Events, set, nil)
 		reply.Body = changes.Append(nil)
 	default:
 		page, _ := shardapi.ParsePage(reply.Body)
@@ -208,34 +206,4 @@ func TestNoDictionaryLearnsASecret(t *testing.T) {
 	learned := packing.Learn(s.Sample(1 << 20)).Bytes()
 	same(t, "the dictionary has a ConfigMap's text", bytes.Contains(learned, []byte("colour")), true)
 	same(t, "the dictionary has a Secret's text", bytes.Contains(learned, []byte("password")), false)
-}
-
-func TestAFarAskerGetsLittleOfAPreviousValue(t *testing.T) {
-	const updates, valueBytes = 50, 6000
-	s, random := newShard(t), rand.New(rand.NewPCG(1, 2))
-	d, value := s.addDictionary(0), make([]byte, valueBytes)
-	for i := range updates {
-		for j := range value { // some are packed and some are not
-			if i%10 == 0 || j/30 == i {
-				value[j] = 'x' + byte(random.IntN(2))
-			}
-		}
-		body, err := proto.Marshal(&pb.PutRequest{Key: []byte("pod"), Value: append(value[:i*30:i*30], value[i*31:]...)})
-		same(s, "error", err, nil)
-		command := shardapi.Command{Op: shardapi.OpPut, Body: body}
-		if i%3 > 0 {
-			command = packed(command, d)
-		}
-		same(s, "error", s.Apply(EncodeEntry(0, command.Append(nil)), nil), nil)
-	}
-	ask := func(prevKV bool) []byte {
-		return shardapi.ChangesRequest{From: 2, Ranges: []shardapi.KeyRange{{}}, PrevKV: prevKV, MaxBytes: 1 << 30}.Append(nil)
-	}
-	same(s, "changes", answer(s.readUnpacking(packing.Set{d}, shardapi.OpChanges, ask(true))), answer(s.Read(shardapi.OpChanges, ask(true), nil)))
-	size := func(prevKV, far bool) int {
-		return len(s.ReadFor(Asker{Dictionaries: []packing.ID{d.ID()}, Far: far}, shardapi.OpChanges, ask(prevKV), nil).Body)
-	}
-	if whole, edited := size(true, false)-size(false, false), size(true, true)-size(false, true); edited > whole/3 {
-		t.Errorf("previous values take %d bytes, and %d as edits", whole, edited)
-	}
 }

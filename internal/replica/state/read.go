@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/brief"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -36,8 +37,8 @@ type Asker struct {
 	PricesValues bool
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
-	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
-	Far bool
+	// Brief asks for changes in the form of package brief.
+	Brief bool
 	// Omit, unless it is nil, may put a reference in place of a value of a get or a change, if the asker holds that.
 	Omit func(kv *etcdwire.KeyValue, previous bool)
 	// GoesOn, unless it is nil, is called between the steps of a long read, with no lock held. If it reports false, the answer is Resend.
@@ -54,7 +55,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 		x = s.beginRead(buf)
 	}
 	defer x.endRead()
-	x.mostWork, x.askerHolds, x.askerIsFar, x.omit = asker.MostWork, asker.Dictionaries, asker.Far, asker.Omit
+	x.mostWork, x.askerHolds, x.askerIsBrief, x.omit = asker.MostWork, asker.Dictionaries, asker.Brief, asker.Omit
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
@@ -300,46 +301,54 @@ const manyEvents = 4096
 // appendEvents ends before a revision whose events are too large, and reports
 // false if that is the first that was asked for.
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
-	var revision, events int64           // of the last event, and how many that has had
-	size, revisionStart := 0, len(x.out) // the size is what the events will have once unpacked
-	most := min(cmp.Or(request.RevisionBytes, MaxResponseBytes), MaxResponseBytes)
+	var revision, events int64 // of the last event, and how many that has had
+	var size, sizeBefore int   // of the events once unpacked, and of those before that revision
+	revisionStart, most := len(x.out), min(cmp.Or(request.RevisionBytes, MaxResponseBytes), MaxResponseBytes)
+	x.brief.Reset()
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
 		if size > most {
 			return false
 		}
 		if v.Mod != revision {
-			revision, events, revisionStart = v.Mod, 0, len(x.out)
+			revision, events, revisionStart, sizeBefore = v.Mod, 0, len(x.out), size
 		}
 		if events++; events == manyEvents {
 			x.reserve(min(int64(len(x.out)-revisionStart)*x.reader.Changed(revision)/manyEvents, int64(most)))
 		}
-		start, kv := len(x.out), v.KeyValue()
-		size += x.fitToAsker(&x.plain[0], &kv)
-		var prev *etcdwire.KeyValue
-		if request.PrevKV && v.Create() != v.Mod && v.Mod > x.kept {
-			if old := x.reader.Replaced(v); old != nil {
-				prev = new(old.KeyValue())
-				size += x.fitToAsker(&x.plain[1], prev)
-			}
-		}
-		if prev != nil {
-			size += x.omitHeld(prev, true)
-		}
-		edits := x.editsFor(&kv, prev)
-		if size += x.omitHeld(&kv, false); edits != nil {
-			x.out, size = etcdwire.AppendEditedEvent(x.out, &kv, *prev, edits), size+len(prev.Value)-len(edits)
-		} else {
-			x.out = etcdwire.AppendEvent(x.out, &kv, prev)
-		}
-		x.reader.Copied(len(x.out) - start)
-		size += len(x.out) - start
+		size += x.appendEvent(v, request.PrevKV)
 		return size < min(request.MaxBytes, most)
 	})
-	if size <= most {
-		return through, true
+	if ok = true; size > most {
+		x.out, size, through, ok = x.out[:revisionStart], sizeBefore, revision-1, revision > request.From
 	}
-	x.out = x.out[:revisionStart]
-	return revision - 1, revision > request.From
+	if x.askerIsBrief {
+		x.out = brief.End(x.out, size)
+	}
+	return through, ok
+}
+
+// appendEvent returns the size that the event has for a client.
+func (x *execution) appendEvent(v *mvcc.Version, withPrev bool) (size int) {
+	start, kv := len(x.out), v.KeyValue()
+	x.fitToAsker(&x.plain[0], &kv)
+	var prev *etcdwire.KeyValue
+	if withPrev && v.Create() != v.Mod && v.Mod > x.kept {
+		if old := x.reader.Replaced(v); old != nil {
+			prev = new(old.KeyValue())
+			x.fitToAsker(&x.plain[1], prev)
+		}
+	}
+	size = etcdwire.PlainEventSize(&kv, prev)
+	if x.omitHeld(&kv, false); prev != nil {
+		x.omitHeld(prev, true)
+	}
+	if x.askerIsBrief {
+		x.out = x.brief.Append(x.out, &kv, prev)
+	} else {
+		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
+	}
+	x.reader.Copied(len(x.out) - start)
+	return size
 }
 
 // hash answers HashKV. The hash is not etcd's, and like etcd's it is equal only

@@ -10,9 +10,6 @@ import (
 // packedField takes the place of a KeyValue's value between a replica and a router. No client sees it.
 const packedField = 7
 
-// editsField, in an event, takes the place of prev_kv's value: it has the edits that make that of kv's. No client sees it either.
-const editsField = 4
-
 // FirstPut returns the only put whose value may be packed, or nil.
 func (r *Request) FirstPut() *Op {
 	for i := range r.Ops {
@@ -87,19 +84,20 @@ func (kv *KeyValue) AppendPlain(b []byte, field byte, dictionaries packing.Set) 
 	return AppendInt(b, 6, kv.Lease), err
 }
 
-// A Stretch is some of a RangeResponse's kvs, or of a WatchResponse's events.
+// A Stretch is some of a RangeResponse's kvs.
 type Stretch struct {
 	Elements  []byte
 	PlainSize int
 }
 
-// cut makes at most so many stretches of about equal size. It returns none unless something is packed.
-// An element that measure cannot parse is left for the unpacking to report.
-func cut(elements []byte, most int, measure func(element []byte) (plainSize int, packed bool)) (stretches []Stretch) {
+// CutKeyValues cuts a RangeResponse's kvs into at most so many stretches of about equal size. It returns none unless something is packed.
+// An element that does not parse is left for the unpacking to report.
+func CutKeyValues(elements []byte, most int) (stretches []Stretch) {
+	var kv KeyValue
 	anyPacked, each, rest, size := false, len(elements)/most+1, elements, 0
 	for f := (fields{rest: elements}); f.next(); {
-		plainSize, packed := measure(f.data)
-		size, anyPacked = size+plainSize, anyPacked || packed
+		_ = kv.Parse(f.data)
+		size, anyPacked = size+kv.PlainFieldSize(), anyPacked || kv.Packed
 		if length := len(rest) - len(f.rest); length >= each {
 			stretches, rest, size = append(stretches, Stretch{rest[:length], size}), f.rest, 0
 		}
@@ -108,15 +106,6 @@ func cut(elements []byte, most int, measure func(element []byte) (plainSize int,
 		return nil
 	}
 	return append(stretches, Stretch{rest, size})
-}
-
-// CutKeyValues cuts a RangeResponse's kvs into at most so many stretches, or none if no value is packed.
-func CutKeyValues(kvs []byte, most int) []Stretch {
-	var kv KeyValue
-	return cut(kvs, most, func(element []byte) (int, bool) {
-		_ = kv.Parse(element)
-		return kv.PlainFieldSize(), kv.Packed
-	})
 }
 
 // UnpackKeyValues appends a RangeResponse's kvs, with every value plain.
@@ -134,90 +123,27 @@ func UnpackKeyValues(b, kvs []byte, dictionaries packing.Set) (_ []byte, err err
 	return b, err
 }
 
-// A parsedEvent is an element of a WatchResponse's events. It has a prev if that has a key.
-type parsedEvent struct {
-	kv, prev KeyValue
-	edits    []byte
-}
-
-// AppendEditedEvent is AppendEvent for a put whose prev has edits in place of its value.
-func AppendEditedEvent(b []byte, kv *KeyValue, prev KeyValue, edits []byte) []byte {
-	prev.Value, prev.Packed = nil, false
-	b = kv.Append(beginEvent(b, false, kv.FieldSize()+prev.FieldSize()+sizeBytes(len(edits))), 2)
-	return AppendBytes(prev.Append(b, 3), editsField, edits)
-}
-
-// plainSize returns the size of the event's key-values once unpacked.
-func (e *parsedEvent) plainSize() int {
-	if e.edits != nil {
-		return e.kv.PlainFieldSize() + sizeBytes(e.prev.sizeWith(packing.EditedSize(e.edits)))
+// PlainEventSize returns how many bytes AppendPlainEvent adds.
+func PlainEventSize(kv, prev *KeyValue) int {
+	size := plainFieldsSize(kv, prev)
+	if kv.Version == 0 {
+		size += sizeInt(1)
 	}
-	return e.kv.PlainFieldSize() + e.prev.PlainFieldSize()
+	return sizeBytes(size)
 }
 
-// appendEditedPrev needs b to end in the event's plain kv.
-func (e *parsedEvent) appendEditedPrev(b []byte) ([]byte, error) {
-	end := len(b) - sizeInt(e.kv.Lease)
-	from, size := b[end-PlainSize(e.kv.Value, e.kv.Packed):end], packing.EditedSize(e.edits)
-	b, err := packing.ApplyEdits(AppendLength(e.prev.appendHead(b, 3, e.prev.sizeWith(size)), 5, size), from, e.edits)
-	return AppendInt(b, 6, e.prev.Lease), err
+func plainFieldsSize(kv, prev *KeyValue) int {
+	if prev == nil {
+		return kv.PlainFieldSize()
+	}
+	return kv.PlainFieldSize() + prev.PlainFieldSize()
 }
 
-func (e *parsedEvent) parse(b []byte) (err error) {
-	*e = parsedEvent{}
-	f := fields{rest: b}
-	for err == nil && f.next() {
-		switch f.tag {
-		case 2<<3 | bytesField:
-			err = e.kv.Parse(f.data)
-		case 3<<3 | bytesField:
-			err = e.prev.Parse(f.data)
-		case editsField<<3 | bytesField:
-			e.edits = f.data
-		}
+// AppendPlainEvent is AppendEvent, but unpacks the values if need be.
+func AppendPlainEvent(b []byte, kv, prev *KeyValue, dictionaries packing.Set) ([]byte, error) {
+	b, err := kv.AppendPlain(beginEvent(b, kv.Version == 0, plainFieldsSize(kv, prev)), 2, dictionaries)
+	if err != nil || prev == nil {
+		return b, err
 	}
-	if f.bad {
-		return ErrMalformed
-	}
-	return err
-}
-
-// parseWith is parse, and replaces references.
-func (e *parsedEvent) parseWith(b []byte, values HeldValues) error {
-	err := e.parse(b)
-	if err == nil && (!values.restore(&e.kv) || !values.restore(&e.prev)) {
-		return ErrMalformed
-	}
-	return err
-}
-
-// CutEvents is CutKeyValues for a WatchResponse's events.
-func CutEvents(events []byte, most int, values HeldValues) []Stretch {
-	var e parsedEvent
-	return cut(events, most, func(element []byte) (int, bool) {
-		_ = e.parseWith(element, values)
-		var room [16]byte
-		size := e.plainSize()
-		return len(beginEvent(room[:0], e.kv.Version == 0, size)) + size, e.kv.Packed || e.prev.Packed || e.edits != nil || len(values) > 0
-	})
-}
-
-// UnpackEvents appends a WatchResponse's events, with every value plain.
-func UnpackEvents(b, events []byte, dictionaries packing.Set, values HeldValues) (_ []byte, err error) {
-	var e parsedEvent
-	f := fields{rest: events}
-	for err == nil && f.next() {
-		if err = e.parseWith(f.data, values); err == nil {
-			b, err = e.kv.AppendPlain(beginEvent(b, e.kv.Version == 0, e.plainSize()), 2, dictionaries)
-		}
-		if err == nil && e.edits != nil {
-			b, err = e.appendEditedPrev(b)
-		} else if err == nil && len(e.prev.Key) > 0 {
-			b, err = e.prev.AppendPlain(b, 3, dictionaries)
-		}
-	}
-	if f.bad {
-		err = ErrMalformed
-	}
-	return b, err
+	return prev.AppendPlain(b, 3, dictionaries)
 }

@@ -43,8 +43,7 @@ func TestOnlyTheNamedValueIsCutOut(t *testing.T) {
 
 func TestUnpackedRepliesAreAsIfNeverPacked(t *testing.T) {
 	set := packing.Set{packing.Learn(nil)}
-	var plainKVs, mixedKVs, plainEvents, mixedEvents []byte
-	var lastPlain, lastMixed *KeyValue
+	var plainKVs, mixedKVs []byte
 	for i := range 40 {
 		plain := KeyValue{Key: fmt.Append(nil, "key", i), Value: []byte(strings.Repeat("value ", i*i)), Create: 2, Mod: 900, Version: 3, Lease: int64(i % 2)}
 		if i%7 == 0 {
@@ -55,31 +54,18 @@ func TestUnpackedRepliesAreAsIfNeverPacked(t *testing.T) {
 			mixed.Value, mixed.Packed = packed, true
 		}
 		plainKVs, mixedKVs = plain.Append(plainKVs, 2), mixed.Append(mixedKVs, 2)
-		plainEvents, mixedEvents = AppendEvent(plainEvents, &plain, lastPlain), AppendEvent(mixedEvents, &mixed, lastMixed)
-		if lastPlain, lastMixed = &plain, &mixed; i%5 == 0 {
-			lastPlain, lastMixed = nil, nil
-		}
 	}
-	for _, kind := range []struct {
-		cut          func([]byte, int) []Stretch
-		unpack       func(b, elements []byte, set packing.Set) ([]byte, error)
-		mixed, plain []byte
-	}{{CutKeyValues, UnpackKeyValues, mixedKVs, plainKVs}, {CutEvents, UnpackEvents, mixedEvents, plainEvents}} {
-		for most := 1; most < 50; most++ {
-			var got []byte
-			stretches := kind.cut(kind.mixed, most)
-			for _, s := range stretches {
-				plain, err := kind.unpack(nil, s.Elements, set)
-				if got = append(got, plain...); err != nil || len(plain) != s.PlainSize {
-					t.Errorf("a stretch has %d bytes, foretold as %d: %v", len(plain), s.PlainSize, err)
-				}
-			}
-			if len(stretches) > most || !bytes.Equal(got, kind.plain) {
-				t.Errorf("%d stretches of at most %d have %d bytes, for %d", len(stretches), most, len(got), len(kind.plain))
+	for most := 1; most < 50; most++ {
+		var got []byte
+		stretches := CutKeyValues(mixedKVs, most)
+		for _, s := range stretches {
+			plain, err := UnpackKeyValues(nil, s.Elements, set)
+			if got = append(got, plain...); err != nil || len(plain) != s.PlainSize {
+				t.Errorf("a stretch has %d bytes, foretold as %d: %v", len(plain), s.PlainSize, err)
 			}
 		}
-	}
-	if _, err := UnpackEvents(nil, mixedEvents, nil); err == nil {
-		t.Error("events were unpacked without their dictionary")
+		if len(stretches) > most || !bytes.Equal(got, plainKVs) {
+			t.Errorf("%d stretches of at most %d have %d bytes, for %d", len(stretches), most, len(got), len(plainKVs))
+		}
 	}
 }

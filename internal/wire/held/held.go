@@ -13,6 +13,7 @@ package held
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"encoding/binary"
 	"errors"
 	"hash/maphash"
 	"math"
@@ -23,14 +24,23 @@ import (
 // ErrGone says that a reference is to a value that the router does not hold.
 var ErrGone = errors.New("held: the value is gone")
 
-// A reference is one of these bytes, and then a number of eight.
+// A reference is a varint of one of these, and a number.
 const (
 	toFed       = iota // the form in which the replica would have sent the value
 	toOwnPlain         // the position that was offered
 	toOwnPacked        // the same
 
-	referenceBytes = 1 + 8
+	kindBits = 2
 )
+
+func appendReference(b []byte, to, number uint64) []byte {
+	return binary.AppendUvarint(b, number<<kindBits|to)
+}
+
+func parseReference(b []byte) (to, number uint64) {
+	number, _ = binary.Uvarint(b)
+	return number & (1<<kindBits - 1), number >> kindBits
+}
 
 const (
 	// LeastOwnBytes pay for an offer, which costs a fingerprint and a map's entry at each end.

@@ -55,9 +55,10 @@ func (o *Omitter) For(h *shardapi.Held) func(kv *etcdwire.KeyValue, previous boo
 		o.secret, o.prints = h.Secret, newFingerprinter(h.Secret)
 	}
 	prints := o.prints
-	var rooms [2][referenceBytes]byte
+	var rooms [2][binary.MaxVarintLen64]byte
 	return func(kv *etcdwire.KeyValue, previous bool) {
-		room, to, number := &rooms[0], byte(toOwnPlain), uint64(0)
+		var number uint64
+		room, to := &rooms[0], uint64(toOwnPlain)
 		if previous {
 			room = &rooms[1]
 		}
@@ -66,7 +67,7 @@ func (o *Omitter) For(h *shardapi.Held) func(kv *etcdwire.KeyValue, previous boo
 		}
 		switch {
 		case previous && h.From > 0 && kv.Mod >= h.From && suitsFed(kv):
-			to, number = toFed, formOf(kv.Value, kv.Packed)
+			to, number = toFed, formOf(kv)
 		case !offered || !SuitsOwn(kv.Value):
 			return
 		default:
@@ -75,7 +76,7 @@ func (o *Omitter) For(h *shardapi.Held) func(kv *etcdwire.KeyValue, previous boo
 				return
 			}
 		}
-		kv.Value, kv.Packed, kv.Held = binary.LittleEndian.AppendUint64(append(room[:0], to), number), false, true
+		kv.Value, kv.Packed, kv.Held = appendReference(room[:0], to, number), false, true
 	}
 }
 

@@ -93,13 +93,6 @@ func (o *Own) OffersFor(keys []byte) (offers []byte) {
 	return offers
 }
 
-// appendValue appends nothing if the value has gone.
-func (o *Own) appendValue(b []byte, position uint64) []byte {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return append(b, record(o.shelf.from(position)).value()...)
-}
-
 // TakeGets keeps the large values among the answers to a shardapi.OpGets. It returns the answers with every reference
 // replaced, built in what room gives if there are any, and the offers of the large values whose keys are wanted.
 func (o *Own) TakeGets(keys, answers []byte, wanted func(key []byte) bool, room func(bytes int) []byte) (whole, offers []byte, err error) {
@@ -136,14 +129,14 @@ func (o *Own) TakeGets(keys, answers []byte, wanted func(key []byte) bool, room 
 
 // lend calls use while kv has the value that its reference stands for.
 func (o *Own) lend(kv *etcdwire.KeyValue, use func(r record, position uint64)) error {
-	if len(kv.Value) != referenceBytes || kv.Value[0] == toFed {
+	to, position := parseReference(kv.Value)
+	if to == toFed {
 		return ErrGone
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	position := binary.LittleEndian.Uint64(kv.Value[1:])
 	r := record(o.shelf.from(position))
-	if kv.Value, kv.Packed, kv.Held = r.value(), kv.Value[0] == toOwnPacked, false; kv.Value == nil {
+	if kv.Value, kv.Packed, kv.Held = r.value(), to == toOwnPacked, false; kv.Value == nil {
 		return ErrGone
 	}
 	use(r, position)

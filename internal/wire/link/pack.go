@@ -15,8 +15,10 @@ const (
 )
 
 // packs reports whether large writes are worth compressing. Between machines the network costs
-// more for a byte than packing does. Entries and snapshots are compressed where they are made.
-func packs(c *Conn, purpose Purpose) bool { return purpose != Snapshots && purpose != Raft && c.remote }
+// more for a byte than packing does. Entries and snapshots are compressed where they are made, and changes are brief.
+func packs(c *Conn, purpose Purpose) bool {
+	return purpose != Snapshots && purpose != Raft && purpose != Feed && c.remote
+}
 
 // pack returns frames as one frame that holds a pack, built in buf, or as they are if that gains little.
 func pack(frames []byte, buf *[]byte) []byte {

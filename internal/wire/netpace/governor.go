@@ -84,6 +84,8 @@ func newGovernor(p Priority) governor {
 		return governor{tolerated: 2 * time.Millisecond, leastFloor: spareFloor, limit: unlimited}
 	case Flood:
 		return governor{tolerated: 3 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
+	case FloodFeed:
+		return governor{tolerated: 6 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
 	default:
 		return governor{tolerated: 8 * time.Millisecond, leastFloor: steadyFloor, limit: unlimited}
 	}

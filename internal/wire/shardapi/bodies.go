@@ -114,7 +114,7 @@ func ParseChangesRequest(b []byte) (ChangesRequest, error) {
 type Changes struct {
 	Through   int64
 	Compacted int64  // the replica's compaction revision
-	Events    []byte // WatchResponse's events field, tags included; kv comes before prev_kv in each
+	Events    []byte // WatchResponse's events field, tags included; kv comes before prev_kv in each. On a link they have the form of package brief
 }
 
 // Append appends the reply's encoding to b. Events runs to the end of the message.

@@ -18,9 +18,9 @@ import (
 const (
 	// Values are kept for holdFor after the last read that could have left them out.
 	holdFor = 5 * time.Second
-	// Offers to the feed are sent once they stand for offerBatchBytes. If that takes longer
-	// than a commit they come too late, but then the values are too few to fill a link.
-	offerBatchBytes = 24 << 10
+	// Offers to the feed are sent once they stand for offerBatchBytes. If that takes over offerWithin they would
+	// come after the commit, and are dropped. The values are then too few to fill a link.
+	offerBatchBytes, offerWithin = 24 << 10, 8 * time.Millisecond
 )
 
 type holding struct {
@@ -29,8 +29,9 @@ type holding struct {
 	feed  atomic.Pointer[farFeed]
 
 	mu           sync.Mutex
-	offers       []byte // for the feed
-	offeredBytes int    // of their values
+	offers       []byte        // for the feed
+	offeredBytes int           // of their values
+	offeredAt    time.Duration // of the first
 }
 
 // A farFeed is the latest read of a feed from another machine.
@@ -88,7 +89,7 @@ func (c *Client) holdWritten(w *session.Write, p *session.Packed) {
 		var room [32]byte
 		offer := h.own.Keep(room[:0], w.Put.Key, value)
 		if f := h.feedAt(now); f.brings(w.Put.Key) {
-			h.offerTo(f, offer, len(value))
+			h.offerTo(f, offer, len(value), now)
 		}
 	}
 }
@@ -111,18 +112,21 @@ func (c *Client) holdGot(q Read, r result) result {
 		got.Recycle()
 	}
 	if len(offers) > 0 {
-		h.offerTo(f, offers, len(whole))
+		h.offerTo(f, offers, len(whole), now)
 	}
 	return r
 }
 
-func (h *holding) offerTo(f *farFeed, offers []byte, valueBytes int) {
+func (h *holding) offerTo(f *farFeed, offers []byte, valueBytes int, now time.Duration) {
 	h.mu.Lock()
+	if len(h.offers) == 0 || now-h.offeredAt > offerWithin {
+		h.offers, h.offeredBytes, h.offeredAt = h.offers[:0], 0, now
+	}
 	h.offers, h.offeredBytes = append(h.offers, offers...), h.offeredBytes+valueBytes
 	due := h.offeredBytes >= offerBatchBytes
 	if due {
 		f.conn.Queue(shardapi.FrameOffers, func(b []byte) []byte { return append(b, h.offers...) })
-		h.offers, h.offeredBytes = h.offers[:0], 0
+		h.offers = h.offers[:0]
 	}
 	h.mu.Unlock()
 	if due {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/keyspace.git/internal/wire/brief"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -165,47 +166,44 @@ func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
 	return held
 }
 
-// A large reply is shared among a few cores. A client that lists page by page waits for each to be unpacked.
-// A feed's pages grow only when one core cannot keep up.
-const leastKeysBytes, leastEventsBytes, mostStretches = 24 << 10, 256 << 10, 4
+// expand returns a reply to OpChanges with its events in etcd's form.
+func expand(reply shardapi.Reply, set packing.Set, restore func([]brief.Change) error) (result, error) {
+	changes, err := shardapi.ParseChanges(reply.Body)
+	if err != nil {
+		return result{}, err
+	}
+	head := reply.Body[:len(reply.Body)-len(changes.Events)]
+	body, buffer := link.Room(len(head) + brief.PlainSize(changes.Events))
+	reply.Body, err = brief.Expand(append(body, head...), changes.Events, set, restore)
+	return result{Reply: reply, buffer: buffer}, err
+}
+
+// A large page is shared among a few cores. A client that lists page by page waits for each to be unpacked.
+const leastKeysBytes, mostStretches = 24 << 10, 4
 
 // unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
-func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set, values etcdwire.HeldValues) (result, bool) {
-	if len(set)+len(values) == 0 || reply.Code != shardapi.OK {
+func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
+	if len(set) == 0 || reply.Code != shardapi.OK || !op.AnswersWithPage() {
 		return result{}, false
 	}
-	var head, tail []byte
-	var stretches []etcdwire.Stretch
-	unpackStretch := etcdwire.UnpackKeyValues
-	switch {
-	case op == shardapi.OpChanges:
-		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
-		head = reply.Body[:len(reply.Body)-len(changes.Events)]
-		unpackStretch = func(b, events []byte, set packing.Set) ([]byte, error) {
-			return etcdwire.UnpackEvents(b, events, set, values)
-		}
-		stretches = etcdwire.CutEvents(changes.Events, min(1+len(changes.Events)/leastEventsBytes, mostStretches), values)
-	case op.AnswersWithPage():
-		page, _ := shardapi.ParsePage(reply.Body)
-		stretches, tail = etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastKeysBytes, mostStretches)), reply.Body[len(page.KVs):]
-	}
+	page, _ := shardapi.ParsePage(reply.Body) // its reader reports a bad one
+	stretches, tail := etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastKeysBytes, mostStretches)), reply.Body[len(page.KVs):]
 	if stretches == nil {
 		return result{}, false
 	}
 
-	size := len(head)
+	size := 0
 	for _, s := range stretches {
 		size += s.PlainSize
 	}
 	total := size
 	body, buffer := link.Room(total + len(tail))
-	body = append(body, head...)
 	var others errgroup.Group
 	var err error
 	for i, s := range slices.Backward(stretches) {
 		room := body[size-s.PlainSize : size-s.PlainSize : size]
 		fill := func() error {
-			filled, err := unpackStretch(room, s.Elements, set)
+			filled, err := etcdwire.UnpackKeyValues(room, s.Elements, set)
 			if err == nil && len(filled) != cap(room) {
 				return packing.ErrCorrupt
 			}

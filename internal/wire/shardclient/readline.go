@@ -7,8 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.com/keyspace.git/internal/wire/brief"
 	"example.com/keyspace.git/internal/wire/codec"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -74,24 +74,27 @@ type waiter struct {
 }
 
 // receive returns a reply as its reader's own, with the values of a page plain.
-func (w *waiter) receive(conn *link.Conn, reply shardapi.Reply) (r result) {
-	unpacked := false
-	if w.fed != nil && w.refers && reply.Code == shardapi.OK {
-		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
-		if w.fed.Take(changes.Events, w.own, func(values etcdwire.HeldValues) error {
-			if r, unpacked = unpack(w.op, reply, w.dictionaries, values); r.Code != shardapi.OK && len(values) > 0 {
-				return packing.ErrCorrupt
-			}
-			return nil
-		}) != nil {
-			return failure(shardapi.Resend)
-		}
-	} else {
-		r, unpacked = unpack(w.op, reply, w.dictionaries, nil)
+func (w *waiter) receive(conn *link.Conn, reply shardapi.Reply) result {
+	if w.op == shardapi.OpChanges && reply.Code == shardapi.OK {
+		return w.receiveChanges(reply)
 	}
+	r, unpacked := unpack(w.op, reply, w.dictionaries)
 	if !unpacked {
 		r.Reply, r.refers = reply, w.refers
 		r.Body, r.buffer = conn.Keep(reply.Body)
+	}
+	return r
+}
+
+func (w *waiter) receiveChanges(reply shardapi.Reply) (r result) {
+	withValues := func(restore func([]brief.Change) error) (err error) {
+		r, err = expand(reply, w.dictionaries, restore)
+		return err
+	}
+	if w.refers && w.fed.Take(w.own, withValues) != nil {
+		return failure(shardapi.Resend)
+	} else if !w.refers && withValues(nil) != nil {
+		return failure(shardapi.Malformed)
 	}
 	return r
 }

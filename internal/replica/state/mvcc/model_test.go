@@ -82,7 +82,7 @@ func (t *trial) deleteMany() {
 	t.revision++
 	keys, lease := t.keyRange(), 1+t.Int64N(19)
 	t.expect("DeleteRange", t.db.DeleteRange(keys, t.revision),
-		t.recordDeletes(func(kv etcdwire.KeyValue) bool { return contains([]shardapi.KeyRange{keys}, kv.Key) }))
+		t.recordDeletes(func(kv etcdwire.KeyValue) bool { return shardapi.RangesHold([]shardapi.KeyRange{keys}, kv.Key) }))
 	t.expect("DeleteLeased", t.db.DeleteLeased(lease, t.revision),
 		t.recordDeletes(func(kv etcdwire.KeyValue) bool { return kv.Lease == lease }))
 }
@@ -115,7 +115,7 @@ func (t *trial) checkRanges() {
 		keys := t.keyRange()
 		var got, want []etcdwire.KeyValue
 		for _, name := range names {
-			if kv := then[name]; kv.Version > 0 && contains([]shardapi.KeyRange{keys}, kv.Key) {
+			if kv := then[name]; kv.Version > 0 && shardapi.RangesHold([]shardapi.KeyRange{keys}, kv.Key) {
 				want = append(want, kv)
 			}
 		}
