@@ -151,13 +151,14 @@ func (c *Cluster) placeEditions(f file, outgoings map[string]outgoing, kept []*S
 		}
 	}
 	maps.Copy(f.Placement, places)
+	all := maps.Clone(f.Placement) // the first build drops the places of outgoing stripes
 	wanted, err := build(&source{file: f, reserved: running.Addresses()}, "", nil)
 	if err != nil {
 		return nil, err
 	}
 	f = wanted.file
-	maps.Copy(f.Placement, places)
-	f.Outgoing = outgoings
+	maps.Copy(all, f.Placement)
+	f.Placement, f.Outgoing = all, outgoings
 	both, err := build(&source{file: f, reserved: running.Addresses()}, "", nil)
 	if err != nil {
 		return nil, err

@@ -74,3 +74,28 @@ func TestAPlacementThatLacksAStripeChangesNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The operator's file still has the edition as called off, when the command is run again.
+func TestStripesStayAfterACallOffThatCameTooLate(t *testing.T) {
+	planned, err := Plan([]byte("shards: [{name: default, stripes: 1}]\nmachines: [a, b, c, d, e]\n"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	both, text := change(t, mustParse(t, string(planned)), strings.Replace(string(planned), "stripes: 1", "stripes: 3", 1))
+	calledOff, text := change(t, both, strings.Replace(text, "stripes: 3", "stripes: 1", 1))
+	switched, err := calledOff.WithOneEdition("default", true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	back, err := mustParse(t, text).Beside(switched)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, stripe := range switched.Default().Stripes {
+		for _, r := range stripe.Replicas {
+			if now := back.Replica(r.ID).Address; now != r.Address {
+				t.Errorf("%s would move from %s to %s", r.ID, r.Address, now)
+			}
+		}
+	}
+}
