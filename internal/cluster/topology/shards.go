@@ -159,11 +159,12 @@ func (b *builder) blame(shard path) path {
 	return path{"machines"}
 }
 
-// replicaCount by default gives a critical shard five replicas where they fit, unless
-// it was planned with three: a new machine must not change a shard's members.
+// replicaCount by default gives a critical shard five replicas where they fit, and any shard of a new cluster with machines to spare.
+// One that was planned with three keeps those: a new machine must not change a shard's members.
 func (b *builder) replicaCount(e shardEntry, machines int) int {
 	planned := func(n int) bool { return b.Placement[replicaID(e.Name, n)] != "" }
-	if planned(5) || e.Class == Critical && machines >= 5 && !planned(3) {
+	wantsFive := e.Class == Critical && machines >= 5 || b.isNew() && b.hasMachinesToSpare(machines)
+	if planned(5) || wantsFive && !planned(3) {
 		return cmp.Or(e.Replicas, 5)
 	}
 	return cmp.Or(e.Replicas, 3)

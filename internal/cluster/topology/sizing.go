@@ -1,6 +1,9 @@
 package topology
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // How many stripes and routers a new cluster gets. Once it has been planned, its placement says: a new
 // machine or a new build must change neither. journal/the-default-plan.md has the reason for each number.
@@ -14,6 +17,8 @@ const (
 	stripesFromMachines = 5
 	// Without `nodes`, events get a stripe for each machine up to the first of these, and one for each set up to the second.
 	mostStripesByMachines, mostStripesBySets = 60, 256
+	// So many machines have so many groups that, with three replicas each, a few deaths at once would often stop one.
+	fiveReplicasFromMachines = 300
 
 	// Pods and events each get about a quarter of a machine that has every shard.
 	memoryPerByte, assumedMemory = 4, 16 << 30
@@ -82,6 +87,10 @@ func (b *builder) takeCensus(entries []shardEntry) {
 
 // isNew reports whether the cluster has never run. One with an ID may have keys and clients.
 func (b *builder) isNew() bool { return b.ID == "" }
+
+func (b *builder) hasMachinesToSpare(machines int) bool {
+	return machines >= fiveReplicasFromMachines && !slices.ContainsFunc(b.Shards, func(e shardEntry) bool { return 5*e.Stripes > machines })
+}
 
 func (b *builder) nodes() int {
 	return cmp.Or(b.Nodes, min(b.census.stores*assumedNodesPerStore, mostAssumedNodes))

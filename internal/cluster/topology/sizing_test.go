@@ -36,7 +36,7 @@ func TestANewClusterIsSizedByItsMachinesAndNodes(t *testing.T) {
 		{8, "", ", memory: 2GiB", widths{8, 0, 2, 2, 2}},
 		{15, "nodes: 120000", ", memory: 64GiB", widths{9, 3, 7, 4, 2}},
 		{100, "nodes: 60000", ", memory: 4GiB", widths{23, 12, 8, 2, 3}},
-		{1000, "", ", memory: 4GiB", widths{256, 48, 32, 9, 12}},
+		{1000, "", ", memory: 4GiB", widths{195, 48, 32, 9, 12}},
 	} {
 		text := test.nodes + "\n" + strings.ReplaceAll(machines(test.machines, 3), "}", test.memory+"}")
 		planned := plannedText(t, text)
