@@ -88,6 +88,7 @@ type Client struct {
 
 	bytes, budgetBytes atomic.Int64 // of all stripes
 	itemBytes          atomic.Int64 // about the size of a listed key-value
+	calm               calm
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
 	settler            *rounds.Asker[settlement]

@@ -20,7 +20,7 @@ import (
 // So rounds begin gapEach apart for each open write and each stripe, up to the time for which the ordering group gathers.
 const (
 	gapEach      = 5 * time.Microsecond
-	mostSettling = 8
+	mostSettling = 16
 )
 
 // roundGap returns how far apart a router's rounds must begin.
@@ -39,8 +39,11 @@ type settlement struct {
 func (c *Client) askToSettle() settlement {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
+	before := c.calm.latest.Load()
 	f, reply := c.readFrontier(ctx, shardclient.Read{Linearizable: true})
-	if reply.Code != shardapi.OK && reply.Code != shardapi.Restriped {
+	if reply.Code == shardapi.OK {
+		c.calm.compare(before, &f)
+	} else if reply.Code != shardapi.Restriped {
 		reply.Code = shardapi.NoLeader
 	}
 	return settlement{f, reply.Code}
@@ -98,8 +101,14 @@ func (c *Client) readOne(ctx context.Context, number int, code shardapi.Code, q 
 }
 
 func (r Round) read(ctx context.Context, number int, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
-	c, stripe, s := r.client, r.client.stripes[number], r.settle(ctx)
-	if s.code != shardapi.OK {
+	c, stripe := r.client, r.client.stripes[number]
+	early := c.readEarly(ctx, stripe, q)
+	s := r.settle(ctx)
+	if s.code == shardapi.OK && early.holdsAt(&s.Frontier, number) && c.speaksFor(&s.Frontier, number) {
+		early.Revision = max(early.Revision, s.Revision)
+		return early.Reply, early.buffer
+	}
+	if early.buffer.Recycle(); s.code != shardapi.OK {
 		return shardapi.Reply{Code: s.code}, nil
 	}
 	if c.speaksFor(&s.Frontier, number) {
