@@ -82,8 +82,8 @@ type stage struct {
 func newStage(t testing.TB, l layout) *stage {
 	l.shard, l.replicas, l.rate = cmp.Or(l.shard, "leases"), cmp.Or(l.replicas, 3), cmp.Or(l.rate, *rate)
 	config := fmt.Sprintf("shards: [{name: leases, replicas: %d, stripes: %d}, events, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
-	if l.shard == "events" && l.replicas != 3 {
-		config = fmt.Sprintf("shards: [leases, {name: events, replicas: %d}, {name: default, replicas: 1}]", l.replicas)
+	if l.shard == "events" && (l.replicas != 3 || l.stripes > 0) {
+		config = fmt.Sprintf("shards: [leases, {name: events, replicas: %d, stripes: %d}, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
 	}
 	s := &stage{
 		Cluster: harness.Start(t, harness.Options{Config: config, Faults: !l.plain, Args: []string{"--no-restart", "--watch-progress-interval", "200ms"}}),

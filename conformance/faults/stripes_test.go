@@ -56,6 +56,24 @@ func TestStripedLeadersFailAndNoWriteDoes(t *testing.T) {
 	})
 }
 
+// Routers of so many bulk stripes hang up on followers, as all stripes do on the ordering group's.
+func TestLeadersOfManyStripesFailAndNoWriteDoes(t *testing.T) {
+	play(t, layout{shard: "events", stripes: 6, rate: 100}, func(s *stage) {
+		for _, m := range []mishap{killed, paused} {
+			time.Sleep(4 * time.Second) // for them to hang up
+			groups := s.groups()
+			s.seamlessly(func() {
+				for _, old := range []string{groups[s.dice.IntN(s.stripes)][0], groups[s.stripes][0]} {
+					defer m.begin(s, old)()
+					s.awaitSuccessor(old)
+					s.serves()
+				}
+			})
+			s.WaitReady()
+		}
+	})
+}
+
 func TestStripedGroupsLoseTheirMajority(t *testing.T) {
 	play(t, striped, func(s *stage) {
 		groups := s.groups()

@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // What a replica does when files go missing, or prove damaged, while it runs. Its state may then be their last copy.
@@ -46,7 +47,7 @@ func (s *saver) mendFiles(damage error) {
 			}
 		}
 		// Entries that the snapshot does not cover may keep a lost segment in use until the next.
-		if !s.await(time.After(snapshotCheckEvery)) {
+		if !s.await(time.After(pause.ToBeat(snapshotCheckEvery))) {
 			return
 		}
 	}

@@ -26,6 +26,7 @@ const (
 	frameRelayed // an append that is passed on
 	frameDigest
 	frameCommonIndex
+	frameDirectives
 )
 
 const chunkBytes = 256 << 10
@@ -137,6 +138,10 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		if kind == frameDigest {
 			c.comparer.hearDigest(from, payload)
+			continue
+		}
+		if kind == frameDirectives && c.stripe != nil {
+			c.stripe.hearDirectives(from, payload)
 			continue
 		}
 		if kind == frameCommonIndex {

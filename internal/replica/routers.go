@@ -178,7 +178,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
-		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.stopped.Load(), LinkTaken: c.relayer.linkTaken(),
+		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.lookout.stopped.Load(), LinkTaken: c.relayer.linkTaken(),
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),
 		Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),
@@ -187,7 +187,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false
 	}
 	for r := range c.routers {
-		if beacon.SentPerSecond == 0 && r.conn.Remote() {
+		if beacon.SentPerSecond == 0 && r.conn.Remote() && c.sharesFeeds() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)
 		}
 		if !all && !r.beaconDue(r.conn.ReceivedBytes(), now) {
@@ -198,3 +198,6 @@ func (c *core) sendBeaconsLocked(all bool) {
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)
 	}
 }
+
+// sharesFeeds reports whether routers choose which of the group's replicas sends them changes.
+func (c *core) sharesFeeds() bool { return !c.self.Shard.LeadersOnly() && !c.store.Load().Orders() }

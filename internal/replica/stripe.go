@@ -28,12 +28,10 @@ const (
 	maxUnorderedWrites = 1 << 17
 	// The budget does not see their bytes either. So once none has run for stalledAfter, it takes no more than this.
 	stalledAfter, maxStalledBytes = 250 * time.Millisecond, 4 << 20
-	// A leader whose entries have not run for this long is not committing, and hands over if it has not reached the
-	// ordering group either. A follower owns up in half the time, so an outage of that group moves no leader.
-	strandedAfter  = 2 * time.Second
-	strandingEvery = 100 * time.Millisecond
-	// A leader that has run no entry for this long tells routers so, and reads of other stripes stop waiting for its writes.
-	stoppedAfter = 2300 * time.Millisecond
+	// A follower hears of revisions from its leader, and hangs up on the ordering group once it has not needed that for this long.
+	orderRestsAfter = 3 * time.Second
+	// A read waits this long for a report's answer that is on its way, before the replica asks the ordering group itself.
+	answerWithin = 25 * time.Millisecond
 	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
 	settleWithin = time.Second
 )
@@ -44,13 +42,11 @@ type stripe struct {
 	order *shardclient.Client
 
 	unreported   chan struct{}
-	reported     atomic.Uint64                   // the index of the last entry that has been reported, or is being
-	compactTo    atomic.Int64                    // for the next report, or 0
-	disowned     atomic.Bool                     // the ordering group refused the last report
-	stalled      atomic.Int64                    // for how long it has held entries and run none
-	stopped      atomic.Bool                     // shardapi.Beacon.Stalled
-	everywhere   atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
-	fresh, quick *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
+	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
+	compactTo    atomic.Int64  // for the next report, or 0
+	disowned     atomic.Bool   // the ordering group refused the last report
+	lookout      stripeLookout
+	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -63,11 +59,13 @@ func (c *core) newStripe() *stripe {
 		return nil
 	}
 	c.proposer.Stripe(c.self.Shard.Edition.Stripes)
+	now := c.now()
 	return &stripe{
-		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
+		lookout: stripeLookout{ranAt: now, movedAt: now, reachedAt: now},
+		core:    c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
 		order: shardclient.New(shardclient.Options{
-			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Reports: true,
+			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Reports: true, RestAfter: orderRestsAfter,
 		}),
 	}
 }
@@ -103,7 +101,6 @@ func (s *stripe) run() {
 	}
 	loops.Go(func() { s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(true) }) })
 	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(false) }) })
-	loops.Go(s.strandingLoop)
 	loops.Go(s.mirrorLoop)
 	loops.Wait()
 }
@@ -124,53 +121,6 @@ func (c *core) stripingRefuses(command *shardapi.Command) bool {
 	}
 	store := c.store.Load()
 	return store.Orders() && (store.MayLackLease(command) || command.Op == shardapi.OpDeleteAcross && store.Backlogged())
-}
-
-func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
-
-// unordered reports whether this is a stripe whose writes get no revisions.
-func (c *core) unordered() bool { return c.stripe != nil && c.stripe.stalledFor() > strandedAfter }
-
-// strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
-// It also finds how far all replicas have come.
-func (s *stripe) strandingLoop() {
-	var ran shardapi.Mark
-	spreading := s.progress().Report
-	for ranAt, movedAt, reachedAt := s.now(), s.now(), s.now(); s.await(time.After(strandingEvery)); {
-		now, patience := s.now(), strandedAfter
-		p, leads := s.progress(), s.leads()
-		if p.Ran != ran || !leads {
-			movedAt = now
-		}
-		if s.stopped.Store(now-min(movedAt, ranAt) > stoppedAfter && p.Ran == ran); p.Ran != ran || p.Ran == p.Held {
-			ran, ranAt = p.Ran, now
-		}
-		s.stalled.Store(int64(now - ranAt))
-		spreading = s.followSpread(spreading)
-		if s.order.View().Healthy {
-			reachedAt = now
-		}
-		if !leads {
-			patience /= 2
-		}
-		if now-reachedAt > patience {
-			s.drive((*consensus.Node).Stranded)
-		}
-	}
-}
-
-// followSpread notes whether every replica has come as far as an earlier report, and returns the one to ask about next.
-func (s *stripe) followSpread(earlier shardapi.Report) shardapi.Report {
-	s.mu.Lock()
-	held := s.node.HeldByAll()
-	s.mu.Unlock()
-	now := s.progress().Report
-	if held >= earlier.Held.Index {
-		s.everywhere.Store(&earlier)
-	} else if earlier.Epoch == now.Epoch && held > 0 {
-		return earlier
-	}
-	return now
 }
 
 // wrap makes the stripe's entry for a batch.
@@ -253,7 +203,7 @@ func (s *stripe) reportLoop() {
 			continue
 		}
 		report.Compact = s.compactTo.Swap(0)
-		if all := s.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
+		if all := s.lookout.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged
 		}
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
@@ -263,12 +213,38 @@ func (s *stripe) reportLoop() {
 		s.disowned.Store(reply.Code == shardapi.StripeAway)
 		if d, err := shardapi.ParseDirectives(reply.Body); reply.Code == shardapi.OK && err == nil {
 			s.applyJobs.put(applyJob{orderReply: &orderReply{Directives: d}})
+			s.passOn(reply.Body)
 			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {
 				s.quick.Next()
 			}
 		} else if reply.Code != shardapi.StripeAway && s.await(time.After(reportRetry)) {
 			s.reportAgain()
 		}
+	}
+}
+
+// passOn gives the followers the answer to a report, so that they need not ask the ordering group.
+// If no router reads from them, it waits for the next entry or heartbeat.
+func (s *stripe) passOn(directives []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.peers {
+		if p.conn == nil {
+			continue
+		}
+		if p.conn.Queue(frameDirectives, func(b []byte) []byte { return append(b, directives...) }); !s.self.Shard.LeadersOnly() {
+			p.conn.Flush()
+		}
+	}
+}
+
+// hearDirectives takes what a leader has passed on. They are the ordering group's committed state, and so are as good as a late answer of its own.
+func (s *stripe) hearDirectives(from uint64, payload []byte) {
+	d, err := shardapi.ParseDirectives(payload)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil && s.node.Status().Leader == from { // which is of this replica's history
+		s.applyJobs.put(applyJob{orderReply: &orderReply{Directives: d}})
 	}
 }
 
@@ -320,11 +296,8 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 	if !q.Linearizable {
 		behind := func() bool { return s.store.Load().Stats().Revision < q.MinRevision }
-		if p := s.progress(); behind() && s.unrun.Load() > 0 { // the answer to a report is on its way
-			select {
-			case <-p.Outdated:
-			case <-time.After(reportRetry):
-			}
+		if behind() {
+			s.awaitAnswers(behind)
 		}
 		if behind() || q.Op == shardapi.OpHashKV || q.Op == shardapi.OpHashCheckpoint { // a compaction takes no revision, and hashes compare only once all have heard of it
 			s.quick.Next()
@@ -345,6 +318,18 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 		case <-p.Outdated:
 		case <-time.After(deadline - s.now()):
 			return false
+		}
+	}
+}
+
+// awaitAnswers waits briefly for the entries that are in the log to run, as long as a read is behind.
+func (s *stripe) awaitAnswers(behind func() bool) {
+	last, _ := s.log.LastIndex() // a log that fails ends the core
+	for p, late := s.progress(), time.After(answerWithin); p.Ran.Index < last && behind(); p = s.progress() {
+		select {
+		case <-p.Outdated:
+		case <-late:
+			return
 		}
 	}
 }

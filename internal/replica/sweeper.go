@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/threads"
 )
@@ -39,7 +40,7 @@ func (s *sweeper) gap(stats state.Stats) time.Duration {
 
 // beginLoop has a leader begin sweeps. It goes by the shard's clock, so restarts and elections do not put them off.
 func (s *sweeper) beginLoop() {
-	for s.await(time.After(sweepLookEvery)) {
+	for s.await(time.After(pause.ToBeat(sweepLookEvery))) {
 		store := s.store.Load()
 		if !s.comparer.leading() {
 			s.learner.learned.Store(nil) // its text could be long deleted when this replica next leads
@@ -77,7 +78,7 @@ func (s *sweeper) begin(store *state.Store) error {
 
 // finishLoop does this replica's work for each sweep in the log.
 func (s *sweeper) finishLoop() {
-	for s.await(time.After(sweepLookEvery)) {
+	for s.await(time.After(pause.ToBeat(sweepLookEvery))) {
 		if sweep := state.TakeSweep(s.store.Load()); sweep != nil {
 			if err := s.finish(sweep); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("left the dictionaries to the next sweep", "why", err)
@@ -100,7 +101,7 @@ func (s *sweeper) finish(sweep *state.Sweep) error {
 		return err
 	}
 	done, discarded, err := sweep.Finish()
-	for !done && err == nil && s.await(time.After(sweepLookEvery)) {
+	for !done && err == nil && s.await(time.After(pause.ToBeat(sweepLookEvery))) {
 		done, discarded, err = sweep.Finish()
 	}
 	if !discarded {

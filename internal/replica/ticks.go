@@ -83,6 +83,9 @@ func (c *core) tickLoop() {
 			if n.SetAnswering(c.answering()); c.role.suspended {
 				n.Stranded()
 			}
+			if c.stripe != nil {
+				c.stripe.lookOutLocked(n, c.now())
+			}
 			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now()) / starved))
 			if now := c.now(); now-measuredAt >= tripEvery {
 				measuredAt = now

@@ -20,6 +20,9 @@ func (s *Shard) Served() *Shard {
 	return s
 }
 
+// LeadersOnly reports whether s is a stripe whose followers routers leave alone.
+func (s *Shard) LeadersOnly() bool { return s.Whole != nil && s.Class.Policy().Wide(s.Edition.Stripes) }
+
 // Groups returns the shard's Raft groups: itself, and then any stripes and spares.
 func (s *Shard) Groups() []*Shard { return slices.Concat([]*Shard{s}, s.Stripes, s.Spares) }
 

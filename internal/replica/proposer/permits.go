@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A wave of permits costs each holder a probe of its clients. So waves are this far apart for each holder, up to the time for which the class gathers.
+	// A wave of permits costs each holder a probe of its clients. So waves are this far apart for each holder, up to the time for which the group gathers.
 	waveGapEach = 500 * time.Microsecond
 	// While reads wait, waves go on. So a floor above a silent holder's permits spares what the others have sent since.
 	refreshEvery = 20 * time.Millisecond
@@ -221,7 +221,7 @@ func (p *Proposer) sendWave(now time.Duration) {
 	k := p.permits
 	takes := func(r *Router) bool { return len(r.holding.unheard) < mostUnheard }
 	needed := slices.ContainsFunc(k.holders, func(r *Router) bool { return takes(r) && r.holding.given <= k.reads[len(k.reads)-1].after })
-	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, p.policy.GatherFor); {
+	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, p.policy.GatherFor+p.gatherer.longer); {
 	case needed && now >= due || now >= k.waveAt+refreshEvery:
 		stamp := p.recalls.issue(now)
 		k.waveAt = now

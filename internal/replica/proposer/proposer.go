@@ -32,6 +32,8 @@ const (
 	probeEvery = 250 * time.Millisecond
 
 	idleAfter = time.Second // with no write
+	// A stripe whose batches have so many writes is loaded.
+	loadedWrites = 64
 )
 
 // Crowded is the answer to a write for which a leader has no room.
@@ -58,6 +60,7 @@ type Proposer struct {
 
 	proposedAt  time.Duration
 	busyAt      time.Duration     // when a write last came, or leadership changed
+	loadedAt    time.Duration     // when a batch last had loadedWrites, or leadership changed
 	lastIndex   uint64            // of the last proposal
 	namedCommit map[uint64]uint64 // the highest commit index in an append to each peer
 }
@@ -88,7 +91,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	}
 	p.recalls.end()
 	p.readGatherer.restart()
-	p.term, p.serving, p.busyAt = term, serving, now
+	p.term, p.serving, p.busyAt, p.loadedAt = term, serving, now, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = p.newCreditor()
 	if p.growth.Store(0); p.permits != nil {
@@ -144,8 +147,11 @@ func (p *Proposer) holds() bool { return len(p.queue) > 0 || p.encoding != nil }
 // Growth sums that of the writes which have been taken and have not run. It needs no lock.
 func (p *Proposer) Growth() int64 { return p.growth.Load() }
 
-// Idle reports whether no write has come for a while.
-func (p *Proposer) Idle(now time.Duration) bool { return now-p.busyAt > idleAfter }
+// Idle reports whether the group may beat slowly, since no write has come for a while.
+// One of a flood's many stripes may while its batches are small. Beats would else cost it as much as its writes do.
+func (p *Proposer) Idle(now time.Duration) bool {
+	return now-p.busyAt > idleAfter || p.policy.Wide(p.stripes) && now-p.loadedAt > idleAfter
+}
 
 // Pressure is what the state machine contributes to deciding when the next entry is due.
 type Pressure struct {
@@ -193,7 +199,9 @@ func (p *Proposer) Take(n *consensus.Node, now time.Duration) *Batch {
 	} else {
 		p.encoding = newBatch(n.Term(), now)
 	}
-	p.proposedAt = now
+	if p.proposedAt = now; p.encoding.Len() >= loadedWrites || len(p.encoding.commands) >= largeBatchBytes {
+		p.loadedAt = now
+	}
 	p.gatherer.tookBatch()
 	return p.encoding
 }
@@ -223,15 +231,20 @@ func (p *Proposer) Propose(n *consensus.Node, entry []byte, now time.Duration) {
 
 // Supersedes reports whether a message only tells a follower of a commit, as the entry that is about to be
 // proposed will too. On a busy shard, such messages and their answers would be half of all packets.
+func (p *Proposer) Supersedes(to uint64, m *raftpb.Message) bool {
+	return p.OnlyCommits(to, m) && p.holds()
+}
+
+// OnlyCommits reports whether a message only tells a follower of a commit, and so may be held back.
 //
 // Raft sends the same empty append to find out what a follower has lost, and repeats it with every
-// heartbeat. So only the first message to name each commit index is held back.
-func (p *Proposer) Supersedes(to uint64, m *raftpb.Message) bool {
+// heartbeat. So only the first message to name each commit index counts.
+func (p *Proposer) OnlyCommits(to uint64, m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgApp || m.GetCommit() <= p.namedCommit[to] {
 		return false
 	}
 	p.namedCommit[to] = m.GetCommit()
-	return len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex && p.holds()
+	return len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex
 }
 
 // Committed returns, for each entry, the batch that awaits its answers, or nil.

@@ -26,6 +26,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/netpace"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/quick"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -287,7 +288,7 @@ func (c *Conn) closeLocked(err error) {
 }
 
 func (c *Conn) writeLoop() {
-	ping := time.NewTicker(pingEvery)
+	ping := time.NewTimer(pause.ToBeat(pingEvery))
 	defer ping.Stop()
 	var packed []byte
 	largest := 0 // write since the last ping
@@ -298,11 +299,14 @@ func (c *Conn) writeLoop() {
 			return
 		case <-c.wake:
 		case <-ping.C:
-			c.Queue(0, func(b []byte) []byte { return b })
+			ping.Reset(pause.ToBeat(pingEvery))
 			pinged = true
 		}
 		c.writing.Lock()
 		if pinged {
+			if time.Since(c.wroteAt) > pingEvery/2 {
+				c.Queue(0, func(b []byte) []byte { return b })
+			}
 			if cap(c.taken) > max(keepBufferBytes, 4*largest) {
 				c.taken, packed = nil, nil
 			}

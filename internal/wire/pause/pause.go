@@ -15,3 +15,9 @@ func For(ctx context.Context, d time.Duration) bool {
 		return false
 	}
 }
+
+var processBegan = time.Now()
+
+// ToBeat returns the time until the process is next a whole number of periods old. Waking a process costs more than
+// most of its chores do, so loops that wait this long share their wake-ups.
+func ToBeat(period time.Duration) time.Duration { return period - time.Since(processBegan)%period }

@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -25,8 +26,8 @@ const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
 
-	busyTick = 5 * time.Millisecond
-	idleTick = 100 * time.Millisecond
+	// The housekeeper's ticks: while writes wait to be sent, while all wait for their answers, and while there are none.
+	busyTick, answersTick, idleTick = 5 * time.Millisecond, 25 * time.Millisecond, 100 * time.Millisecond
 )
 
 // Options configure a Client.
@@ -83,6 +84,7 @@ type Client struct {
 	writer   *session.Writer
 	ticking  bool // the housekeeper is on its busy tick
 	lookout  lookout
+	focus    focus
 }
 
 // New returns a Client and starts connecting to the shard's replicas.
@@ -107,6 +109,7 @@ func New(o Options) *Client {
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, member: r})
 	}
+	c.focus.wanted = o.Reports || o.Shard.LeadersOnly()
 	c.inbox.empty = c.emptyInbox
 	c.rest.over = make(chan struct{}, 1)
 	c.rest.resting.Store(o.RestAfter > 0)
@@ -194,7 +197,7 @@ func (c *Client) keepHouse() {
 		case <-c.ctx.Done():
 			return
 		case <-c.busy:
-			timer.Reset(busyTick)
+			timer.Reset(pause.ToBeat(busyTick))
 			continue
 		case <-timer.C:
 		}
@@ -209,12 +212,22 @@ func (c *Client) keepHouse() {
 			c.complainLocked(now)
 			c.refreshDictionariesLocked(now)
 			rests = c.restIfUnusedLocked(now)
-			if c.ticking = c.writer.HasWork(); c.ticking {
-				timer.Reset(busyTick)
-			} else {
-				timer.Reset(idleTick)
-			}
+			tick := c.nextTickLocked()
+			c.ticking = tick == busyTick
+			timer.Reset(pause.ToBeat(tick))
 		})
+	}
+}
+
+// nextTickLocked is slower for a group that is one of many.
+func (c *Client) nextTickLocked() time.Duration {
+	switch {
+	case !c.writer.HasWork():
+		return idleTick
+	case c.focus.on != nil && !c.writer.Waiting():
+		return answersTick
+	default:
+		return busyTick
 	}
 }
 

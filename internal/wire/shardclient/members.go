@@ -9,9 +9,12 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 )
 
-// followMembersLocked gives the Client a connection to each of the shard's present members, and to no other. The Client must be awake.
+// followMembersLocked gives the Client a connection to each of the shard's present members that it needs, and to no other. The Client must be awake.
 func (c *Client) followMembersLocked(now time.Duration) {
 	members := c.options.Shard.Members()
+	if c.refocusLocked(members, now); c.focus.on != nil {
+		members = []*topology.Replica{c.focus.on.member}
+	}
 	if slices.EqualFunc(c.replicas, members, func(r *replica, m *topology.Replica) bool { return r.member == m }) {
 		return
 	}
@@ -36,6 +39,7 @@ func (c *Client) followMembersLocked(now time.Duration) {
 func (c *Client) connect(r *replica) {
 	var ctx context.Context
 	ctx, r.hangUp = context.WithCancel(*c.rest.awake.Load())
+	r.wanted.Store(&ctx)
 	refused := func(err error) {
 		c.options.Log.Error("cannot connect to a replica", "replica", r.member.ID, "error", err)
 		c.tenure().Refused(err)

@@ -196,7 +196,7 @@ func (l *readLine) passPartial(conn *link.Conn, a shardapi.ReadAnswer) error {
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer l.hangUp()
-	address, there, release := target.member.Locate(*c.rest.awake.Load())
+	address, there, release := target.member.Locate(*target.wanted.Load())
 	defer release()
 	if !c.tenure().Await(there) {
 		return

@@ -64,3 +64,6 @@ func (c *Client) restIfUnusedLocked(now time.Duration) (rests bool) {
 	c.rest.resting.Store(rests)
 	return rests
 }
+
+// Wake counts as a use of the Client.
+func (c *Client) Wake() { c.update(c.useLocked) }

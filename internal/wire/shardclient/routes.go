@@ -2,7 +2,9 @@ package shardclient
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -15,7 +17,8 @@ import (
 type replica struct {
 	id       uint64
 	member   *topology.Replica
-	hangUp   func() // ends its write connection for good
+	wanted   atomic.Pointer[context.Context] // its connections end with this
+	hangUp   func()
 	contact  contact
 	dialedAt time.Duration // since when it has been dialed, while it has no connection
 
@@ -85,7 +88,7 @@ func (c *Client) chooseHistoryLocked(chosen history) history {
 				count++
 			}
 		}
-		if majority := count > len(c.replicas)/2; b.Readable && count > most && (majority || !chosen.confirmed && b.Healthy) {
+		if majority := count > len(c.replicas)/2 && c.focus.on == nil; b.Readable && count > most && (majority || !chosen.confirmed && b.Healthy) {
 			chosen, most = history{b.History, true, majority}, count
 		}
 	}
@@ -106,7 +109,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		if b.Serving && (next.leader == nil || b.Term > next.leader.contact.beacon.Term) {
 			next.leader = r
 		}
-		if !b.Serving && b.Healthy {
+		if !b.Serving && b.Healthy && !c.focus.wanted {
 			next.followers = append(next.followers, r)
 		}
 		if next.fallback == nil || b.Index > next.fallback.contact.beacon.Index {
@@ -138,5 +141,6 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	c.routes.Store(next)
 	if moved {
 		close(old.replaced)
+		c.tickSoonLocked()
 	}
 }

@@ -35,7 +35,7 @@ func (c *Client) heard(line presence.Line, open bool) {
 }
 
 func (c *Client) tickSoonLocked() {
-	if !c.ticking && c.writer.Waiting() {
+	if !c.ticking && (c.writer.Waiting() || c.focus.lost(c.routes.Load())) {
 		c.ticking = true
 		select {
 		case c.busy <- struct{}{}:
