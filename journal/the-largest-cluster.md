@@ -11,3 +11,27 @@ It has never run. One machine of 32 cores cannot run it: the job alone is 18,700
 
 Drills on several machines each watched only their own objects. Sixteen of them would have asked a sixteenth of the fan-out of the store, and the run would have proved little.
 Drills that share a start time now share the beginning of their names, and their apiservers watch that. A flag for the shared name was the other option, but it could be forgotten.
+
+## The first runs, of 828c2e1f
+
+The machines were virtual, with TLS and real syncs. Their traffic passes through a tunnel that took one to one and a half cores of each, and their hosts withheld up to 35% of their time.
+`plan` chose nine stripes of events and three of pods. Each row is one run.
+
+| Run | Events stored/s | Event write p50; p99 | Lease p99 | Pod delivery p99 |
+|---|--:|---|--:|--:|
+| 30 s, with one pod for each node and no other objects | All 150,000 | 118 ms; 247 ms | 51 ms | **26 s** |
+| 200 s at full size, with 16 apiservers and faults | 140,000 to 166,000 in every seventh second | Lost | Lost | Lost |
+
+In the second run a store was destroyed after 52 s, its zone was cut off from 127 to 152 s, and the apiservers listed again from 160 s.
+**I lost its reports:** they were too large to fetch, and I had released the machines before I looked. The progress lines of every seventh second show no failed renewal and no wrong answer.
+Three records of calls that ran beside it, on leases, pods and events, kept every promise. Filling the store with 10 million objects took about a minute.
+
+What broke:
+
+1. **A replica worked out each change again for each router.** Followers of the pod stripes spent 65% of three cores on unpacking two values and finding their difference. The lease leader spent a quarter of its time compressing the same changes 32 times.
+   The rig has four routers of a lane, so it never showed.
+2. **The apiservers' lists of 24 GB took more than 270 s,** on machines that were mostly idle. Only three of sixteen had ended by then.
+3. **Healing moved stripes onto the lease replicas' machines,** which cut the leases' budget from 3.2 GiB to 1.0. It did make every group whole with no command, through the cut of the zone.
+4. **A get took 57 ms at the median, and a swap 60,** with a third of every machine idle.
+
+I had expected memory or snapshots to fail first. A pod stripe's replica held at most 6.2 GB when I looked, and saved its snapshot of 2.7 GB in 4 to 23 s.

@@ -46,7 +46,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 	}
 	var crossing []string
 	urls := func(s *topology.Shard, separator string) string {
-		endpoints, crosses := Endpoints(c, s, machine)
+		endpoints, crosses := c.EndpointsNear(s, machine)
 		if crosses {
 			crossing = append(crossing, cmp.Or(s, &topology.Shard{Name: "the unified port"}).Name)
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/commands/kubeflags"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 )
@@ -48,6 +47,6 @@ func aim(p *plan.Plan, cluster *topology.Cluster, from *topology.Machine) {
 				own = shard
 			}
 		}
-		p.Endpoints[r], _ = kubeflags.Endpoints(cluster, own, from)
+		p.Endpoints[r], _ = cluster.EndpointsNear(own, from)
 	}
 }

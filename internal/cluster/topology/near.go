@@ -1,22 +1,18 @@
-package kubeflags
+package topology
 
-import (
-	"slices"
-
-	"example.com/keyspace.git/internal/cluster/topology"
-)
+import "slices"
 
 // leastEndpoints lets an apiserver outlive any one router.
 const leastEndpoints = 2
 
-// Endpoints returns the addresses of a shard's ports, or of the unified ones for nil, that an apiserver on machine
+// EndpointsNear returns the addresses of a shard's ports, or of the unified ones for nil, that an apiserver on machine
 // should use: all of them if machine is nil. etcd's client spreads its calls evenly and has no standbys, so
 // another machine's router is named only where machine has too few, and then crosses is set.
-func Endpoints(c *topology.Cluster, s *topology.Shard, machine *topology.Machine) (endpoints []string, crosses bool) {
+func (c *Cluster) EndpointsNear(s *Shard, machine *Machine) (endpoints []string, crosses bool) {
 	if machine == nil {
 		return c.Endpoints(s), false
 	}
-	isWanted := func(p topology.Port) bool { return p.Shard == s }
+	isWanted := func(p Port) bool { return p.Shard == s }
 	for _, r := range c.Routers {
 		if at := slices.IndexFunc(r.Ports, isWanted); at >= 0 && r.ForApiserver && r.Machine == machine {
 			endpoints = append(endpoints, r.Ports[at].Address)
