@@ -76,4 +76,10 @@ Most lost lines tested the passing of files, which has gone. Three expected fail
 - `status` is no longer asked to name `keyspace apply` for a name that another box took, or to say that a file is ahead.
 - The test that `replace-machine` shuts out no shared certificate was deleted, since a machine may no longer use another's. Machines may still share one of a third name, and I did not find out whether that case has a test.
 
-The last three need their checks back, or a reason.
+Those last three were then settled:
+
+| Check | Outcome |
+|---|---|
+| `status` names `keyspace apply`, and says that a file is ahead | The system had lost this. `status` says it again whenever its file has a process on another machine or address than the catalog, unless healing made that move. Both tests ask for it |
+| A certificate that machines share | `TestAReplaceShutsOutNoCertificateThatMachinesShare` covers one of a third name. The system passed |
+| A lifted denial | It is expected again as soon as `apply` ends. The system passed, since `apply` has every router read its rules |

@@ -99,6 +99,9 @@ func TestAFileFromBeforeHealingUndoesNothing(t *testing.T) {
 			had := runsOn(f.waitReady(), "a")
 			f.stop("a")
 			f.waitHealed(func(s adminapi.Status) bool { return runsOn(s, "a") == nil })
+			if table := run(t, f.Cluster, "status", "--config", f.ConfigFile); strings.Contains(table, "has not made") {
+				t.Error("status takes healing's moves for an edit of the file:\n", table)
+			}
 			if command[0] == "apply" {
 				write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
 				had = nil

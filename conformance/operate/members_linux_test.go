@@ -136,6 +136,7 @@ func TestANameGivenToAnotherBoxWaitsForEveryPeer(t *testing.T) {
 			if !strings.Contains(view.Waits, "keyspace apply") {
 				t.Errorf("its supervisor says %q", view.Waits)
 			}
+			f.waitToBeTold("run `keyspace apply`")
 			f.change("apply")
 			expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 		})

@@ -131,6 +131,26 @@ func TestAReplacedMachinesRouterEndsThoughItsCertificateIsShutOut(t *testing.T) 
 	g.expectDropped(orphans[router.ID], router)
 }
 
+func TestAReplaceShutsOutNoCertificateThatMachinesShare(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	planned := read(t, g.ConfigFile)
+	g.prepare("shared")
+	write(t, g.ConfigFile, planned)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		for _, kind := range []string{".crt", ".key"} {
+			write(t, filepath.Join(g.certs, "peer-"+name+kind), read(t, filepath.Join(g.certs, "peer-shared"+kind)))
+		}
+	}
+	g.foundWithSpare()
+	g.stop("a")
+	run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
+	g.stop("b") // so that every connection to it is new
+	g.start("b")
+	g.waitWhole()
+	g.everywhere(credentials(t, g.certs, "peer-shared"), true)
+}
+
 func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 	t.Parallel()
 	g := planWithTLS(t)

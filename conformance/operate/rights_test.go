@@ -153,7 +153,7 @@ func TestADenialComesAndGoesOnlyByApply(t *testing.T) {
 	refused(t, g.Cluster, "runs a rule that denies", "apply", "--config", g.ConfigFile)
 	g.edit("2s", "4s")
 	g.apply()
-	g.waitUntil("the denial to be lifted", func() bool { return !isDenied(t, client, "/secret/a") })
+	expectDenied(t, client, "/secret/a", false)
 	g.stop("a")
 	g.open()
 	expectDenied(t, client, "/secret/a", false)

@@ -63,9 +63,9 @@ func TestStatusAndBackupTakeTheFileOfAnUnfinishedMove(t *testing.T) {
 			topology.MoveReplica("default-1", "d"), topology.MoveReplica("default-2", "e"), topology.SetGeneration(generation))
 		check(t, err)
 		write(t, ahead, string(text))
-		f.waitUntil("status to say that the shard commits", func() bool {
+		f.waitUntil("status to say that the shard commits, and that the file is ahead", func() bool {
 			table := run(t, f.Cluster, "status", "--config", ahead)
-			return !strings.Contains(table, "DOWN") && strings.Contains(table, "3/3")
+			return !strings.Contains(table, "DOWN") && strings.Contains(table, "3/3") && strings.Contains(table, "has not made")
 		})
 		f.waitUntil("a replica that has yet to move to lead", func() bool {
 			_, err := f.Run("move-leader", "default-1", "--config", f.ConfigFile)

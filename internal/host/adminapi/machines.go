@@ -12,6 +12,9 @@ import (
 // OldFile is the advice to a caller whose cluster file is from before a change.
 const OldFile = "this cluster file is out of date, and cannot be applied: use cluster.yaml from a machine's directory"
 
+// unappliedFile is the advice to one whose file has an edit that the catalog lacks.
+const unappliedFile = "this cluster file has moves that the cluster has not made: run `keyspace apply`"
+
 // CatalogStatus describes the catalog, by its leader or else by its latest copy.
 type CatalogStatus struct {
 	Leader     string   `json:"leader"` // a machine, or "" if no change can be made
@@ -61,6 +64,8 @@ func (s survey) describe(own, file *topology.Cluster, stores map[string]Supervis
 		status.Problem = trouble.Error()
 	} else if status.Leader = best.Machine; own.Generation < file.Generation {
 		status.Problem = OldFile
+	} else if hasOtherPlaces(own, file, best.State.Healing.Left) {
+		status.Problem = unappliedFile
 	}
 	for _, name := range status.Voters {
 		if voter, answers := stores[name]; answers && !voter.IsOld() && voter.Standing != catalog.Seated && len(status.Voters) > 1 {
@@ -84,6 +89,14 @@ func (s survey) describe(own, file *topology.Cluster, stores map[string]Supervis
 		}
 	}
 	return status
+}
+
+// hasOtherPlaces reports whether own has a process elsewhere than file does, apart from on a machine that healing has taken it off.
+func hasOtherPlaces(own, file *topology.Cluster, left map[string][]string) bool {
+	return slices.ContainsFunc(own.Processes(), func(p topology.Process) bool {
+		wanted, placed, m := own.WantedOn(p.ID), file.WantedOn(p.ID), file.Machine(p.Machine.Name)
+		return m != nil && m.Host != p.Machine.Host || wanted != "" && placed != "" && wanted != placed && !slices.Contains(left[p.ID], wanted)
+	})
 }
 
 // judgeMachines says why a supervisor has not started a process.
