@@ -51,6 +51,22 @@ func TestWatchesThatAreRefusedTogetherAllGetTheirError(t *testing.T) {
 	running.Wait()
 }
 
+func TestARefusedWatchThatLooksLikeAProxysGetsItsError(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}, {name: other, replicas: 1, prefixes: [/other/]}]"})
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	response := <-cluster.Client("").Watch(ctx, "/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify())
+	if response.Err() == nil {
+		t.Fatal("a watch over shards ended with no error")
+	}
+	var misled error
+	if response.CompactRevision != 0 {
+		misled = response.Err()
+	}
+	knownbug.Shows(t, "a refused watch with prev_kv and progress_notify is told that it was compacted", misled)
+}
+
 // The race is inside clientv3, so etcd's refusals are tried too. Both refuse a range that is empty.
 func TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})

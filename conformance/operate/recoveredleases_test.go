@@ -20,6 +20,7 @@ import (
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -491,6 +492,24 @@ func TestKeepAlivesReachAPartWhoseRecordARecoveryHasLost(t *testing.T) {
 		check(t, err)
 		return c.part("leases", id).Left > aged
 	})
+}
+
+func TestAKeepAliveFailsIfItMissesAPartWhoseRecordARecoveryHasLost(t *testing.T) {
+	const id = 7
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
+	check(t, c.grant(patient(t), id))
+	c.leaveBehind("default")
+	check(t, c.put(patient(t), "old", id))
+	c.Kill("leases-1")
+	c.recoverFromBehind("default")
+	put(t, c.client, "served", "again")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	var confirmed error
+	if renewed, err := c.client.KeepAliveOnce(ctx, id); err == nil {
+		confirmed = fmt.Errorf("it promised %d s for a key whose shard is down", renewed.TTL)
+	}
+	knownbug.Shows(t, "after a recovery, a keep-alive succeeds though it misses a shard with the lease's keys", confirmed)
 }
 
 // part returns what no client can see without waiting for it: the timer that a shard has for a lease's keys.
