@@ -15,6 +15,8 @@ import (
 	"example.com/keyspace.git/internal/host"
 )
 
+const etcdutl = "go.etcd.io/etcd/etcdutl/v3"
+
 // tool returns a program that the conformance module names as a tool, built if need be.
 func (c *Cluster) tool(name string) string {
 	c.t.Helper()
@@ -50,7 +52,7 @@ func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	}
 	if bump != 0 {
 		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}
-		c.must(c.Spawn(slices.Concat([]string{c.tool("go.etcd.io/etcd/etcdutl/v3")}, restore, member)...).Wait())
+		c.must(c.Spawn(slices.Concat([]string{c.tool(etcdutl)}, restore, member)...).Wait())
 	}
 	c.runEtcd(endpoint, slices.Concat([]string{program}, member, flags, []string{
 		"--listen-peer-urls=" + peer, "--listen-client-urls=http://" + endpoint, "--advertise-client-urls=http://" + endpoint,

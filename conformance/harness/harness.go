@@ -169,19 +169,21 @@ func (c *Cluster) Status() adminapi.Status {
 }
 
 // WaitFor returns the first status that satisfies ok.
-func (c *Cluster) WaitFor(what string, ok func(adminapi.Status) bool) adminapi.Status {
+func (c *Cluster) WaitFor(what string, ok func(adminapi.Status) bool) (status adminapi.Status) {
 	c.t.Helper()
-	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
-		status, err := c.TryStatus()
-		if err == nil && ok(status) {
-			return status
-		}
-		if time.Now().After(deadline) || c.up != nil && c.up.failed() {
-			var table bytes.Buffer
-			_ = statustable.Write(&table, status, true) // a buffer takes everything
-			c.t.Fatalf("gave up waiting for %s (status error: %v)\n%s", what, err, &table)
-		}
+	var err error
+	var satisfied bool
+	Await(50*time.Millisecond, func() bool {
+		status, err = c.TryStatus()
+		satisfied = err == nil && ok(status)
+		return satisfied || c.up != nil && c.up.failed()
+	})
+	if !satisfied {
+		var table bytes.Buffer
+		_ = statustable.Write(&table, status, true) // a buffer takes everything
+		c.t.Fatalf("gave up waiting for %s (status error: %v)\n%s", what, err, &table)
 	}
+	return status
 }
 
 // WaitReady waits until every shard commits and every process is up and has recovered.

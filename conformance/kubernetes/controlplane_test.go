@@ -203,13 +203,6 @@ func startProcess(t *testing.T, logFile, program string, args ...string) *os.Pro
 	return cmd.Process
 }
 
-func freePort(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer l.Close()
-	return strconv.Itoa(l.Addr().(*net.TCPAddr).Port)
-}
-
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

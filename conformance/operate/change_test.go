@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -80,10 +79,8 @@ func (f *fleet) add(names ...string) {
 
 func (f *fleet) waitUntil(what string, ok func() bool) {
 	f.t.Helper()
-	for ctx := patient(f.t); !ok(); time.Sleep(5 * time.Millisecond) {
-		if ctx.Err() != nil {
-			f.t.Fatal("gave up waiting for", what)
-		}
+	if !harness.Await(5*time.Millisecond, ok) {
+		f.t.Fatal("gave up waiting for", what)
 	}
 }
 
@@ -381,11 +378,12 @@ func TestRestartOntoANewProgram(t *testing.T) {
 	c := harness.New(t, harness.Options{Config: small})
 	program, installed := read(t, c.Executable), filepath.Join(t.TempDir(), "keyspace")
 	install := func(content string) {
+		syscall.ForkLock.RLock() // or a parallel test's fork could still hold the file open for writing when it is run
+		defer syscall.ForkLock.RUnlock()
 		check(t, os.WriteFile(installed+".new", []byte(content), 0o700))
 		check(t, os.Rename(installed+".new", installed))
 	}
-	// Not install: a parallel test's fork could still hold the file open for writing when it is run.
-	check(t, exec.Command("cp", c.Executable, installed).Run())
+	install(program)
 	c.Spawn(append([]string{installed}, c.UpArgs()...)...)
 	before := c.WaitReady()
 	finish := counters(t, c.Client(""))

@@ -74,16 +74,14 @@ func (f *fleet) stop(name string) {
 
 func (f *fleet) waitReady() (status adminapi.Status) {
 	f.t.Helper()
-	for ctx := patient(f.t); ; time.Sleep(50 * time.Millisecond) {
+	if !harness.Await(50*time.Millisecond, func() bool {
 		status = adminapi.Status{} // or a problem that has gone would stay
 		check(f.t, json.Unmarshal([]byte(run(f.t, f.Cluster, "status", "--config", f.ConfigFile, "--json")), &status))
-		if status.Ready() {
-			return status
-		}
-		if ctx.Err() != nil {
-			f.t.Fatal(run(f.t, f.Cluster, "status", "--config", f.ConfigFile))
-		}
+		return status.Ready()
+	}) {
+		f.t.Fatal(run(f.t, f.Cluster, "status", "--config", f.ConfigFile))
 	}
+	return status
 }
 
 func TestMachines(t *testing.T) {

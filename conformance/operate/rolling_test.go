@@ -186,10 +186,10 @@ func TestNewGroupsNeedNoFinalizing(t *testing.T) {
 	}
 }
 
-// A simulated leader raises the version amid the faults, if its build has two.
+// A simulated leader raises the version amid the faults, if its build has two. It would use every core, so it gives way to other tests' clusters.
 func TestTheSimulationCrossesAVersion(t *testing.T) {
 	t.Parallel()
-	out, err := exec.Command("go", "test", "-vet=off", "-overlay", harness.NextOverlay(harness.Next(t)), "-run", "^Test(Seeds|Striped)$",
+	out, err := exec.Command("nice", "-n", "19", "go", "test", "-vet=off", "-overlay", harness.NextOverlay(harness.Next(t)), "-run", "^Test(Seeds|Striped)$",
 		"example.com/keyspace.git/internal/testkit/simulation").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v\n%s", err, out)
