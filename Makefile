@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-all test-conformance test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
+.PHONY: build compare peak test test-all test-programs test-conformance test-operate test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -36,12 +36,19 @@ test:
 	$(TEST) ./...
 	cd conformance && $(TEST) ./differential && $(TEST) ./faults -run EverythingIsKilled
 
-# With -j2 the first three parts overlap. The last fills the machine, and runs alone.
-test-all: test-packages test-kubernetes test-faults
-	$(MAKE) test-conformance
+# Its parts starve each other if they share cores. .ci/run has them side by side on cores of their own.
+test-all: test-programs test-packages test-kubernetes test-faults test-conformance test-operate
 
+# Builds what the conformance tests run, which they would otherwise do beside each other's clusters.
+test-programs:
+	cd conformance && $(TEST) ./harness
+
+# Several packages run at once, so each has fewer clusters than there are cores.
 test-conformance:
-	cd conformance && $(TEST) $(IN_TURN) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
+	cd conformance && $(TEST) $(or $(IN_TURN),-parallel 8) -race $$(go list ./... | grep -vE '/(faults|harness|operate)$$')
+
+test-operate:
+	cd conformance && $(TEST) -race ./operate
 
 test-packages:
 	$(TEST) -race ./...
@@ -52,16 +59,16 @@ test-kubernetes:
 test-faults:
 	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
 
-# Every fault test that needs no network of its own, and then a few on servers that are built with the race detector.
+# Every fault test that needs no network of its own, those of test-faults too, and then a few on servers that are built with the race detector.
 RACES := $(CURDIR)/bin/test/races
 test-long:
-	cd conformance && $(TEST) ./faults -long -parallel 8
+	cd conformance && $(TEST) ./faults -long -parallel 8 && $(TEST) -race ./faults -run EverythingIsKilled
 	rm -rf $(RACES) && go build -race -tags faults -o $(RACES)/keyspace ./cmd/keyspace
 	cd conformance && KEYSPACE_BINARY=$(RACES)/keyspace GORACE=log_path=$(RACES)/found \
 		$(TEST) ./faults ./etcdapi -parallel 4 -run 'EverythingIsKilled|RoutersFail|LockServiceExcludes|LeasesOnTheUnifiedPort'
 	@! cat $(RACES)/found.* 2>/dev/null
 
-# Five machines with TLS, in network namespaces. It needs ip, tc and nft, and test-long's builds of the earlier releases.
+# Five machines with TLS, in network namespaces. It needs ip, tc and nft.
 test-machines:
 	cd conformance && $(TEST) ./faults -long -run Machines -exec 'unshare -rn'
 
