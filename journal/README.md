@@ -96,6 +96,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [routers-beside-the-apiservers](routers-beside-the-apiservers.md): Each apiserver has routers of its own, so no machine's death strands its connections.
 - [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
 - [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
+- [leaping-over-a-gap](leaping-over-a-gap.md): A follower that the quorum needs takes new entries first, and fetches what it missed afterwards.
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.

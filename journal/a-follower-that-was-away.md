@@ -19,7 +19,7 @@ The runs below have three stores in network namespaces with links of 1 Gbit/s, a
 | 150, during which no snapshot fell due | 1.9 s | 1.7 s |
 
 **What is left is the link.** A follower acknowledges a new entry only after all earlier ones, so the wait is what it missed, divided by the link's rate.
-At 1 Gbit/s, 2 s is 250 MB. [That is Raft's](bugs/a-failover-waits-for-a-backlog.md).
+At 1 Gbit/s, 2 s is 250 MB. We took that for Raft's limit, until [the follower learned to leap](leaping-over-a-gap.md).
 
 ## Why the p99 was 3 s while it was away
 

@@ -1,13 +1,11 @@
 package faults
 
 import (
-	"fmt"
 	"syscall"
 	"testing"
 	"time"
 
 	switches "example.com/keyspace.git/internal/replica/faults"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A follower misses a flood that its disk needs 8 s to take, and the leader dies as it returns.
@@ -21,11 +19,9 @@ func TestFailoverNeedsAFollowerThatMissedAFlood(t *testing.T) {
 		s.kill(leader)
 		s.signal(syscall.SIGCONT, absent)
 		s.serves()
-		var broken error
 		if took := s.load.Now() - killedAt; took > 4*time.Second {
-			broken = fmt.Errorf("the shard took %v to serve again", took)
+			s.t.Errorf("the shard took %v to serve again", took)
 		}
-		knownbug.MayShow(s.t, "a failover waits for a follower that is far behind", broken)
 		s.flip(absent)
 		s.start(leader)
 	})

@@ -36,6 +36,8 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// Intact says that its log holds more than it was founded with, and is not known to have lost anything.
 	Intact bool `json:"intact,omitempty"`
+	// Gap says that its log goes on past LastIndex, after entries that it has yet to fetch.
+	Gap bool `json:"gap,omitempty"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Mirror says that a new stripe has yet to take over its keys, and Opened that it has.
@@ -175,6 +177,9 @@ func (p *process) status() Status {
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
+	if gap := c.log.Gap(); gap.After != 0 {
+		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true
+	}
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
 		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete

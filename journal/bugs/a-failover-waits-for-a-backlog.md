@@ -4,7 +4,7 @@
 
 **Cause.** The new leader's only majority includes that follower, and Raft lets it acknowledge a new entry only after all earlier ones. It had missed 1 GB, on a link of 1 Gbit/s.
 
-**It is not fixed,** and no fix was built. It loses nothing.
+**Fix.** The follower [leaps over what it missed](../leaping-over-a-gap.md). That is the last of the options which we had first turned down:
 
 | Option | Why not |
 |---|---|
@@ -12,4 +12,4 @@
 | Send a snapshot instead | A flood of creations is as large in the state as in the log |
 | Let a follower acknowledge entries past a gap | Elections and recovery all assume a log without gaps. It is another consensus protocol |
 
-**Test.** `TestFailoverNeedsAFollowerThatMissedAFlood` is marked as an expected failure. It took 10 s to serve again.
+**Test.** `TestFailoverNeedsAFollowerThatMissedAFlood` took 10 s to serve again, and must now take under 4.

@@ -95,12 +95,23 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 
-	if err := client.Post(ctx, shard.Replicas[best].AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil); err != nil {
+	if err := force(ctx, client, shard.Replicas[best], statuses[best].Gap, epoch); err != nil {
 		return err
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
 	return awaitRecovery(ctx, client, shard, say)
+}
+
+// force makes a replica's log the shard's. One that has a gap refuses until it has dropped what follows that, and read its log again.
+func force(ctx context.Context, client *adminapi.Client, chosen *topology.Replica, hasGap bool, epoch uint64) error {
+	const reopensWithin = time.Minute
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		err := client.Post(ctx, chosen.AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil)
+		if err == nil || !hasGap || time.Since(began) > reopensWithin || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // beginEmpty restarts a shard whose only replica has lost everything.
@@ -170,7 +181,7 @@ func someLogIsClosed(_ *topology.Shard, statuses []*replica.Status) bool {
 func mostVote(shard *topology.Shard, statuses []*replica.Status) bool {
 	voting := 0
 	for i, s := range statuses {
-		if s != nil && s.Current() && (len(s.Voters) == 0 || slices.Contains(s.Voters, shard.Replicas[i].RaftID)) {
+		if s != nil && (s.Current() || s.Gap) && (len(s.Voters) == 0 || slices.Contains(s.Voters, shard.Replicas[i].RaftID)) {
 			voting++
 		}
 	}

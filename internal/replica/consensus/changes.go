@@ -96,7 +96,7 @@ func (n *Node) Members(present Set) (roster.Report, error) {
 		case m.ID == n.id:
 			report.Health[m.ID] = roster.Well
 		case !n.isHeard(m.ID):
-		case !present.Has(m.ID), m.Role == roster.Voter && n.examiner.chartOf(m.ID).illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
+		case !present.Has(m.ID), p.behindGap, m.Role == roster.Voter && n.examiner.chartOf(m.ID).illness != "", m.Role != roster.Voter && (!n.isFit(m.ID) || p.applied+caughtUpEntries < n.applied.Index || p.applied < n.members.active.index):
 			report.Health[m.ID] = roster.Behind
 		default:
 			report.Health[m.ID] = roster.Well
@@ -121,6 +121,8 @@ func (n *Node) ChangeMembers(step roster.Step) error {
 		return fmt.Errorf("%s has not caught up", n.name(id))
 	case step.Action == roster.Demote && id == n.id:
 		return errors.New("the leader must hand over before it gives up its vote")
+	case step.Action == roster.Demote && slices.ContainsFunc(n.members.voters, func(v uint64) bool { return v != id && now.Health[v] == roster.Behind && n.peers[v].behindGap }):
+		return errors.New("a voter is still fetching entries that it missed")
 	}
 	if err := n.raft.ProposeConfChange(changeTo(next)); err != nil {
 		return err
@@ -134,8 +136,14 @@ func (n *Node) ChangeMembers(step roster.Step) error {
 // A leaver may be alone in knowing that it has lost its vote. It would not stand for election, and with
 // a longer log it would refuse the vote that the others still think they need.
 func (n *Node) learnCommit(applied Position) {
-	if n.leader != 0 || !n.Joined() || applied.Index <= n.commit || applied.Index > n.syncedIndex() ||
-		n.applied.Index < n.members.active.index || n.members.at(applied.Index).Version == n.members.at(n.commit).Version {
+	if n.leader == 0 && n.applied.Index >= n.members.active.index && n.members.at(applied.Index).Version != n.members.at(n.commit).Version {
+		n.commitWithoutLeader(applied)
+	}
+}
+
+// commitWithoutLeader commits an entry that a peer has applied, if the log has it.
+func (n *Node) commitWithoutLeader(applied Position) {
+	if n.leader != 0 || !n.Joined() || applied.Index <= n.commit || applied.Index > n.syncedIndex() {
 		return
 	}
 	if term, err := n.storage.Term(applied.Index); err == nil && term == applied.Term {

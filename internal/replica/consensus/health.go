@@ -46,7 +46,7 @@ type Status struct {
 	ApplyTicks    int    // the age of the oldest unapplied job
 	TimeoutTicks  int    // the silence after which it takes its leader or quorum to be gone
 	SlackTicks    int    // how far slow machines or links have raised that
-	Waiting       string // what keeps it from being proven
+	Waiting       string // what keeps it from being proven or whole
 
 	Roster uint64   // the version of the roster that it counts by
 	Voters []uint64 // of that roster; the caller must not change them
@@ -59,6 +59,9 @@ func (n *Node) Status() Status {
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
 		ApplyTicks: n.health.apply.age(n.now), TimeoutTicks: n.timeout, SlackTicks: n.extraTimeout(), Waiting: n.recovery.waiting,
 		Roster: n.members.active.Version, Voters: n.members.voters,
+	}
+	if n.gap != nil && s.Waiting == "" {
+		s.Waiting = "fetching the entries that it missed"
 	}
 	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
 	s.Readable = s.Proven && n.applied.Index >= n.recovery.readableAt
@@ -73,7 +76,7 @@ func (v *view) NeededFrom() uint64 {
 	from := v.last.Index + 1
 	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if v.role == raft.StateLeader && id != v.id && v.now-v.peers[id].heardAt < unhealthyTicks {
-			from = min(from, max(p.Match, p.PendingSnapshot, v.peers[id].applied)+1)
+			from = min(from, max(v.needsAfter(id, p), p.PendingSnapshot, v.peers[id].applied)+1)
 		}
 	})
 	return from
@@ -85,14 +88,17 @@ func (v *view) HeldByAll() uint64 {
 		return 0
 	}
 	held := v.last.Index
-	v.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { held = min(held, p.Match) })
+	v.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { held = min(held, v.needsAfter(id, p)) })
 	return held
 }
 
-// Unsent returns the committed entries [lo, hi) that this leader has yet to send
-// a follower, if that is far behind. Otherwise both are 0.
+// Unsent returns the committed entries [lo, hi) that this replica has yet to send
+// a follower, if that is far behind or is filling a gap. Otherwise both are 0.
 func (v *view) Unsent(follower uint64) (lo, hi uint64) {
 	const nearEntries = 64
+	if p := v.peers[follower]; p != nil && p.behindGap && p.unfilled[0] < p.unfilled[1] {
+		return p.unfilled[0], p.unfilled[1]
+	}
 	if v.role != raft.StateLeader || v.AppliedBy(follower)+nearEntries >= v.applied.Index {
 		return 0, 0
 	}

@@ -94,6 +94,7 @@ func (r *recovery) enter(h wal.History, then func()) {
 			r.nonce = r.rand.Uint64() | 1
 			r.seal = wal.Seal{}
 			clear(r.reports)
+			r.forgetHolders()
 			r.keeper.dropTokens()
 			if then != nil {
 				then()

@@ -20,6 +20,13 @@ type Log interface {
 	raft.Storage
 	Outline(lo, hi uint64) ([]*raftpb.Entry, error)
 	Append([]*raftpb.Message) error
+	Sizes() wal.Sizes
+	BytesThrough(index uint64) int64
+	Gap() wal.Gap
+	Leap(after, index, term uint64) error
+	Fill([]*raftpb.Entry) error
+	FillBySnapshot(*raftpb.SnapshotMetadata) error
+	DropAfterGap() error
 	Standing() wal.Standing
 	MarkProven() error
 	SetLineage(wal.Lineage) error

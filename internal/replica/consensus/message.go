@@ -22,13 +22,16 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
 }
 
-// A Message goes from one replica to another. At most one of its last seven fields is set.
+// A Message goes from one replica to another. At most one of its fields from Raft on is set.
 type Message struct {
 	From        uint64
 	History     wal.History
 	Applied     uint64
 	AppliedTerm uint64 // of that entry
+	Held        uint64 // the index through which its disk alone would give the state
+	QuorumHeld  uint64 // the highest that it knows a quorum to have Held
 	Proven      bool
+	BehindGap   bool
 	Idle        bool // the sender leads, and beats slowly
 
 	DiskTicks, ApplyTicks int           // the ages of the sender's oldest jobs
@@ -40,8 +43,11 @@ type Message struct {
 	Report   *Report
 	Welcome  *Welcome
 	Seal     *SealRequest
-	Resigned uint64 // the term in which the sender has stopped leading
-	Roll     uint64 // asks the receiver to answer with this as Present; see roll.go
+	Leap     *Leap
+	Missed   *Missed
+	Fill     []*raftpb.Entry // the first of those that were Missed
+	Resigned uint64          // the term in which the sender has stopped leading
+	Roll     uint64          // asks the receiver to answer with this as Present; see roll.go
 	Present  uint64
 }
 
@@ -66,17 +72,32 @@ type Report struct {
 // A Welcome lets the replica that started with Nonce take entries from Term on.
 type Welcome struct{ Nonce, Term uint64 }
 
+// A Leap lets a follower go on from a committed entry without those before it. See gap.go.
+type Leap struct {
+	Term, Roster uint64 // the leader's, and the version of the roster at To
+	To           Position
+}
+
+// Missed asks for the entries of a gap.
+type Missed struct {
+	After   uint64
+	Through Position
+}
+
 const (
 	plainMessage = iota
 	raftMessage
 	reportMessage
 	welcomeMessage
 	sealMessage
+	leapMessage
+	missedMessage
+	fillMessage
 )
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, m.Held, m.QuorumHeld, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.BehindGap, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -90,6 +111,13 @@ func (m Message) Append(b []byte) []byte {
 		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
 	case m.Seal != nil:
 		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Roster, m.Seal.Token)
+	case m.Leap != nil:
+		return appendUints(append(b, leapMessage), m.Leap.Term, m.Leap.Roster, m.Leap.To.Term, m.Leap.To.Index)
+	case m.Missed != nil:
+		return appendUints(append(b, missedMessage), m.Missed.After, m.Missed.Through.Term, m.Missed.Through.Index)
+	case len(m.Fill) > 0:
+		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, fillMessage), &raftpb.Message{Entries: m.Fill})
+		return b
 	default:
 		return appendUints(append(b, plainMessage), m.Resigned, m.Roll, m.Present)
 	}
@@ -113,9 +141,9 @@ func appendFlags(b []byte, flags ...bool) []byte {
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{
-		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), AppliedTerm: r.Uint(),
+		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), AppliedTerm: r.Uint(), Held: r.Uint(), QuorumHeld: r.Uint(),
 		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()),
-		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), Idle: r.Bool(),
+		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), BehindGap: r.Bool(), Idle: r.Bool(),
 	}
 	switch kind := r.Byte(); kind {
 	case plainMessage:
@@ -142,6 +170,16 @@ func ParseMessage(b []byte) (Message, error) {
 		m.Welcome = &Welcome{Nonce: r.Uint(), Term: r.Uint()}
 	case sealMessage:
 		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Roster: r.Uint(), Token: r.Uint()}
+	case leapMessage:
+		m.Leap = &Leap{Term: r.Uint(), Roster: r.Uint(), To: Position{Term: r.Uint(), Index: r.Uint()}}
+	case missedMessage:
+		m.Missed = &Missed{After: r.Uint(), Through: Position{Term: r.Uint(), Index: r.Uint()}}
+	case fillMessage:
+		carrier := &raftpb.Message{}
+		if err := proto.Unmarshal(r.Rest(), carrier); err != nil {
+			return Message{}, err
+		}
+		m.Fill = carrier.GetEntries()
 	default:
 		return Message{}, fmt.Errorf("%w: kind %d", codec.ErrMalformed, kind)
 	}

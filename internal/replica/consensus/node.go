@@ -1,5 +1,5 @@
 // Package consensus drives Raft for one replica, and adds what plain Raft
-// lacks: it distrusts a restarted disk until that is proven (recovery.go), and
+// lacks: it distrusts a restarted disk until that is proven (recovery.go), lets a follower leap over what it missed (gap.go), and
 // replaces a leader that is alive but sick, stuck or badly placed (policy.go, stuck.go).
 //
 // A Node is a state machine with no goroutines, clock or I/O. Its owner calls
@@ -68,6 +68,8 @@ type Config struct {
 	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
 	// an absence, that much is read from the log within one step, and queued ahead of any heartbeat.
 	InflightBytes uint64
+	// LeapBytes is the most that a quorum waits for a follower to catch up on. See gap.go.
+	LeapBytes int64
 }
 
 // A Node is one replica's part in its shard's consensus. It drives the Raft library, keeps the view
@@ -78,7 +80,11 @@ type Node struct {
 	out       Outputs
 	changes   changes
 	rolls     []roll
-	deafUntil int // see StandDown
+	deafUntil int  // see StandDown
+	leaping   *gap // while the library takes a leap
+
+	messageBytes uint64
+	leapBytes    int64
 
 	election election
 	examiner examiner
@@ -109,6 +115,7 @@ func assemble(c Config) *Node {
 	}
 	v.timeout, v.members = v.minTimeout, membership{self: c.ID, listed: c.Members}
 	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs}
+	n.messageBytes, n.leapBytes = min(maxMessageBytes, c.InflightBytes/4), c.LeapBytes
 	n.keeper = keeper{view: v, kept: map[uint64]keptToken{}, clock: c.Clock}
 	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
 	n.sealing = sealing{view: v, node: n, keeper: &n.keeper, recovery: &n.recovery}
@@ -141,18 +148,22 @@ func New(c Config) (*Node, error) {
 	if n.last.Term, err = c.Log.Term(n.last.Index); err != nil {
 		return nil, err
 	}
-	logged, err := changesIn(c.Log, snapshot.GetMetadata().GetIndex()+1, n.last.Index+1)
-	if err != nil {
+	if g := c.Log.Gap(); g.After != 0 {
+		if err := n.readChanges(n.unsynced.released, g.After); err != nil {
+			return nil, err
+		}
+		n.gap = &gap{end: Position{Term: g.ThroughTerm, Index: g.Through}, received: g.After, stored: g.After, askAt: electionTicks}
+		n.leaptTo, n.unsynced.released = g.Through, g.Through
+	}
+	if err := n.readChanges(n.unsynced.released, n.last.Index); err != nil {
 		return nil, err
-	} else if len(logged) > 0 {
-		n.members.appended(logged)
 	}
 	n.meetPeers()
 	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
+		ID: c.ID, Storage: n.storage, Applied: n.unsynced.released,
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: min(maxMessageBytes, c.InflightBytes/4), MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxSizePerMsg: n.messageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: 4096, MaxInflightBytes: c.InflightBytes,
 		Logger: raftLogger{c.Logger},
 	})
@@ -168,6 +179,15 @@ func New(c Config) (*Node, error) {
 	return n, nil
 }
 
+// readChanges notes the changes of members among the log's entries (after, through].
+func (n *Node) readChanges(after, through uint64) error {
+	logged, err := changesIn(n.storage.Log, after+1, through+1)
+	if len(logged) > 0 {
+		n.members.appended(logged)
+	}
+	return err
+}
+
 // Tick advances the Node's timers.
 func (n *Node) Tick() {
 	if n.retired {
@@ -181,6 +201,7 @@ func (n *Node) Tick() {
 		n.tickLeader()
 	} else {
 		n.election.tickFollower()
+		n.tickGap()
 	}
 	if n.flush(); n.sealing.stopping() && !n.retired {
 		n.sealing.tickStop()
@@ -194,6 +215,8 @@ func (n *Node) tickLeader() {
 	if n.now%n.heartbeatEvery() == 0 {
 		n.stepLocal(raftpb.MsgBeat, 0)
 	}
+	n.countHolders()
+	n.offerLeaps()
 	n.policy.tickPolicy()
 	n.recovery.renewTermForRecovery()
 	if n.role == raft.StateLeader {
@@ -217,7 +240,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 		n.election.won()
 		n.electedAt, n.recovery.forced = n.now, false
 		for _, p := range n.peers {
-			p.heardAt = n.now // they get a full timeout to answer
+			p.heardAt, p.reaches = n.now, 0 // they get a full timeout to answer
 		}
 	case n.leader != 0:
 		n.log.Info("following", "leader", n.name(n.leader), "term", n.term)
@@ -238,9 +261,15 @@ func (n *Node) Step(m Message) {
 		return
 	}
 	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
+	from.held, from.behindGap, n.quorumHeld = m.Held, m.BehindGap, max(n.quorumHeld, m.QuorumHeld)
 	from.diskTicks, from.applyTicks, from.lateness, from.distance = m.DiskTicks, m.ApplyTicks, m.Lateness, m.Distance
 	n.learnCommit(Position{Term: m.AppliedTerm, Index: m.Applied})
 	switch {
+	case m.Raft.GetType() == raftpb.MsgSnap:
+		if m.Raft.GetFrom() != nobody {
+			n.stepRaft(from, m.Raft, m.Idle)
+		}
+		n.hearSnapshot(m.Raft.GetSnapshot().GetMetadata())
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
 	case m.Report != nil:
@@ -249,6 +278,12 @@ func (n *Node) Step(m Message) {
 		n.recovery.hearWelcome(m.From, *m.Welcome)
 	case m.Seal != nil:
 		n.sealing.hearSealRequest(m.From, *m.Seal)
+	case m.Leap != nil:
+		n.hearLeap(m.From, *m.Leap)
+	case m.Missed != nil:
+		n.hearMissed(m.From, *m.Missed)
+	case len(m.Fill) > 0:
+		n.hearFill(m.Fill)
 	case m.Resigned != 0 && m.Resigned == n.term:
 		n.election.leaderResigned(m.From)
 	case m.Roll != 0:
@@ -270,7 +305,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 		n.election.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
-	case n.repeatsAProbe(from, m):
+	case n.repeatsAProbe(from, m), n.putsOffCatchingUp(from, m):
 		return
 	}
 	admit(n.id, m.GetSnapshot().GetMetadata())
@@ -350,6 +385,7 @@ func (n *Node) SnapshotSent(to uint64, ok bool) {
 	if !ok {
 		status = raft.SnapshotFailure
 	}
+	n.peers[to].snapshotsUnderWay--
 	n.raft.ReportSnapshot(to, status)
 	n.flush()
 }
@@ -380,18 +416,23 @@ func (n *Node) flush() {
 			n.leave(func(Log) error { return err })
 		}
 	}
+	n.fillGap()
 }
 
 func (n *Node) dispatch(m *raftpb.Message) {
 	switch m.GetType() {
 	case raftpb.MsgStorageAppend:
-		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
+		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 && n.leaping != nil {
+			m.Snapshot = nil
+			n.openGap(n.leaping)
+		} else if meta.GetIndex() != 0 {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 			n.members.restore(meta)
 			n.recovery.logReplaced(0)
 			n.meetPeers()
 			n.keeper.dropTokens()
 			n.unsynced = unsynced{handedOut: meta.GetIndex(), released: n.unsynced.released}
+			n.closeGap()
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
@@ -404,13 +445,22 @@ func (n *Node) dispatch(m *raftpb.Message) {
 		}
 		n.persist(DiskJob{append: m})
 	case raftpb.MsgStorageApply:
+		if n.gap != nil {
+			n.gap.withheld, n.unsynced.released = append(n.gap.withheld, m), lastIndexIn(m)
+			return
+		}
 		entries, changes := splitChanges(n.unsynced.notHandedOut(m.GetEntries()))
 		n.apply(ApplyJob{Entries: entries, changes: changes, responses: m.GetResponses()})
 	case raftpb.MsgSnap:
-		n.out.SendSnapshot(m.GetTo(), n.sign(Message{Raft: m}))
+		n.sendSnapshot(m)
 	default:
 		n.send(m.GetTo(), Message{Raft: m})
 	}
+}
+
+func (n *Node) sendSnapshot(m *raftpb.Message) {
+	n.peers[m.GetTo()].snapshotsUnderWay++
+	n.out.SendSnapshot(m.GetTo(), n.sign(Message{Raft: m}))
 }
 
 func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
@@ -419,6 +469,7 @@ func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
 	m.AppliedTerm, m.Lateness, m.Distance = n.applied.Term, n.examiner.lateness, n.examiner.distance
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
+	m.Held, m.QuorumHeld, m.BehindGap = n.held(), n.quorumHeld, n.behindGap()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m
 }

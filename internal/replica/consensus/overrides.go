@@ -24,6 +24,9 @@ func (n *Node) Force(epoch uint64) error {
 		return errors.New("this replica holds no data")
 	case epoch <= n.Epoch:
 		return fmt.Errorf("this replica is in epoch %d already", n.Epoch)
+	case n.gap != nil:
+		n.leave(func(log Log) error { return errors.Join(log.DropAfterGap(), ErrGapDropped) })
+		return errors.New("this replica is dropping entries that it cannot apply: try again")
 	}
 	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
 	n.recovery.enter(wal.History{Epoch: epoch, ID: n.rand.Uint64() | 1}, func() {

@@ -120,7 +120,7 @@ func (r *recovery) mayHear(m *raftpb.Message) bool {
 }
 
 func (r *recovery) mayLead() bool {
-	return r.stage == proven || (r.stage == electing && !r.last.Before(r.floor))
+	return !r.behindGap() && (r.stage == proven || r.stage == electing && !r.last.Before(r.floor))
 }
 
 // Joined reports whether the Node takes part in Raft, and so could use a snapshot.
@@ -276,7 +276,7 @@ func (r *recovery) logReplaced(from uint64) {
 // checkProof ends the recovery once the proof is committed. Call it only after the disk jobs for the
 // whole log are queued, so that the job which marks the log proven runs after them.
 func (r *recovery) checkProof() {
-	if r.stage == silent || r.stage == proven || r.marking || r.proofAt == 0 || r.commit < r.proofAt {
+	if r.stage == silent || r.stage == proven || r.marking || r.proofAt == 0 || r.commit < r.proofAt || r.gap != nil {
 		return
 	}
 	r.readableAt = max(r.readableAt, r.proofAt)

@@ -32,6 +32,9 @@ type view struct {
 	applied      Position // of the state
 	unsynced     unsynced
 	health       health
+	gap          *gap   // in the log, or nil
+	quorumHeld   uint64 // a quorum has said that it holds the state through this index
+	leaptTo      uint64 // where the last gap ended
 
 	members             membership
 	peers               map[uint64]*peer
@@ -41,14 +44,17 @@ type view struct {
 // A peer is what another replica last said of itself.
 type peer struct {
 	heardAt               int // its last Raft message
-	applied               uint64
-	proven                bool
+	applied, held         uint64
+	proven, behindGap     bool
 	diskTicks, applyTicks int // the ages of its oldest jobs
 	lateness              int
 	distance              time.Duration
 	unreached             Set // by its routers
 
-	nextProbeAt int // see probes.go
+	reaches           uint64 // the end of its log, by its last answer to this leader, or 0
+	nextProbeAt       int    // see probes.go
+	snapshotsUnderWay int
+	unfilled          [2]uint64 // the entries [lo, hi) of its gap that it will ask this replica for
 }
 
 // Serving reports whether the Node leads and has applied all that earlier leaders committed.
@@ -63,7 +69,9 @@ func (v *view) isFit(id uint64) bool {
 	return p != nil && p.proven && v.now-p.heardAt <= 2*heartbeatTicks
 }
 
-func (v *view) couldSucceed(id uint64) bool { return v.isFit(id) && v.members.votes(id) }
+func (v *view) couldSucceed(id uint64) bool {
+	return v.isFit(id) && v.members.votes(id) && !v.peers[id].behindGap
+}
 
 // bestOf returns the replica that has applied most, of those that could succeed and are wanted, or 0.
 func (v *view) bestOf(ids []uint64, wanted func(id uint64) bool) (best uint64) {

@@ -37,6 +37,7 @@
 //	manifest | first index | count | (term | type | data)... | trailer
 //
 // The trailer is more of the manifest, which format 1 lacks and reads as zeros.
+// It also says where the log ends, if these entries fill a gap; see gap.go.
 // So a write is atomic, and the last one names every file that must exist.
 //
 // A power cut leaves each sector of the last write either complete or blank. An

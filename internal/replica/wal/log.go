@@ -46,6 +46,7 @@ type Log struct {
 		sync.Mutex
 		manifest
 		slots    []slot   // of the entries from base.index+1 on
+		head     []slot   // of those between the snapshot and the gap
 		segments []extent // ascending; the last is the tail's
 		written  int64    // where the last segment ends
 		snapshot snapshotFile
@@ -112,10 +113,17 @@ func (l *Log) MarkCompared(through uint64) error {
 
 // amend writes the manifest as edit leaves it.
 func (l *Log) amend(edit func(*change)) error {
+	return l.edit(func(c *change) error { edit(c); return nil })
+}
+
+// edit is amend for a change that may be refused.
+func (l *Log) edit(edit func(*change) error) error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
 	c := change{manifest: l.view.manifest}
-	edit(&c)
+	if err := edit(&c); err != nil {
+		return err
+	}
 	return l.write(c)
 }
 
@@ -144,14 +152,14 @@ func (l *Log) Sizes() Sizes {
 	v.Lock()
 	defer v.Unlock()
 	return Sizes{
-		SinceSnapshot: v.written - l.bytesThroughLocked(v.manifest.snapshot.index),
+		SinceSnapshot: v.written - max(l.bytesThroughLocked(v.manifest.snapshot.index), v.segments[0].start),
 		Snapshot:      v.snapshot.size,
 		Total:         v.snapshot.size + v.written - v.segments[0].start,
 	}
 }
 
 // BytesThrough returns where an entry ends, to within a sector, on a scale that
-// holds until Close. An entry that has been dropped ends at 0.
+// holds until Close. An entry that has been dropped ends at 0, and one that filled a gap ends after some that follow it.
 func (l *Log) BytesThrough(index uint64) int64 {
 	l.view.Lock()
 	defer l.view.Unlock()

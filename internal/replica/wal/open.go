@@ -181,7 +181,7 @@ func (l *Log) load(seen Testimony, wholeSnapshot bool) (history, manifest, error
 	if last := h[len(h)-1]; last.tail == tailGarbled && h.against(seen) != current {
 		return nil, m, corrupt(l.dir.file(last.number, segmentSuffix), last.end, "a write that may have been synced is unreadable")
 	}
-	slots, err := l.dir.slots(h, m)
+	head, slots, err := l.dir.slots(h, m)
 	if err != nil {
 		return nil, m, err
 	}
@@ -191,7 +191,7 @@ func (l *Log) load(seen Testimony, wholeSnapshot bool) (history, manifest, error
 			return nil, m, err
 		}
 	}
-	l.view.manifest, l.view.slots, l.view.snapshot = m, slots, snapshot
+	l.view.manifest, l.view.head, l.view.slots, l.view.snapshot = m, head, slots, snapshot
 	for _, s := range h {
 		l.view.segments = append(l.view.segments, extent{number: s.number, start: l.view.written})
 		l.view.written += s.end

@@ -17,7 +17,9 @@ type manifest struct {
 	vote        uint64
 	commit      uint64
 	snapshot    entryID // zero if there is none
-	base        entryID // the entry before the first that is kept; at most snapshot
+	base        entryID // the entry before the first that is kept; at most snapshot, unless it ends a gap
+	headEnd     uint64  // the last entry before the gap, or 0 if there is none
+	last        uint64  // the log's last index, or 0 if that is where the newest entries end
 	firstWrite  uint64  // earlier writes are void, and their segments need not exist
 	lineage     Lineage
 	seal        Seal
@@ -35,7 +37,7 @@ func (m *manifest) numbers() [11]*uint64 {
 
 // trailer returns the numbers that follow a write's entries. Format 1 has none.
 func (m *manifest) trailer() []*uint64 {
-	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum, &m.copied}
+	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum, &m.copied, &m.last, &m.headEnd}
 }
 
 // A slot says where one entry is.
@@ -45,6 +47,10 @@ type slot struct {
 	offset  int64 // of the entry's data, counting only the segment's payload
 	size    uint32
 	kind    raftpb.EntryType
+}
+
+func (s slot) follows(before slot) bool {
+	return s.segment == before.segment && s.offset > before.offset
 }
 
 // A record is the payload of one write.
@@ -75,9 +81,10 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 	}
 	b = b[:0]
 	for _, field := range m.trailer() {
-		if field != &m.copied || m.copied != 0 { // it is the last, and seldom set
-			b = codec.AppendUint(b, *field)
+		if field == &m.copied && m.copied|m.last|m.headEnd == 0 { // they are the last, and seldom set
+			break
 		}
+		b = codec.AppendUint(b, *field)
 	}
 	buf.add(b)
 	return slots

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -96,28 +97,49 @@ func (d directory) checkLink(s *scan, later history) error {
 	return nil
 }
 
-// slots returns the entries that stand after all overwrites, from m.base on.
-func (d directory) slots(h history, m manifest) ([]slot, error) {
+// slots returns the entries that stand after all overwrites: those before the gap, if there is one, and those from m.base on.
+func (d directory) slots(h history, m manifest) (head, rest []slot, err error) {
 	if m.firstWrite > h.lastWrite() {
-		return nil, corrupt(d.file(h.lastWritten().number, segmentSuffix), h.lastWritten().lastStart, "the log begins after its last write")
+		return nil, nil, corrupt(d.file(h.lastWritten().number, segmentSuffix), h.lastWritten().lastStart, "the log begins after its last write")
 	}
-	var backward []slot
-	lowest := m.base.index + 1 // the index of the last slot taken, if any is
-	for _, s := range slices.Backward(h) {
-		for i, rec := range slices.Backward(s.records) {
-			if s.number+uint64(i) < m.firstWrite {
-				break
-			}
-			for j, sl := range slices.Backward(rec.slots) {
-				if index := rec.firstIndex + uint64(j); index > m.base.index && (len(backward) == 0 || index == lowest-1) {
-					backward, lowest = append(backward, sl), index
-				}
+	var records []*record
+	last := m.base.index
+	for _, s := range h {
+		for i := range s.records {
+			if rec := &s.records[i]; s.number+uint64(i) >= m.firstWrite && len(rec.slots) > 0 {
+				records, last = append(records, rec), max(rec.firstIndex+uint64(len(rec.slots))-1, m.base.index)
 			}
 		}
 	}
-	if lowest != m.base.index+1 || m.snapshot.index < m.base.index || m.snapshot.index-m.base.index > uint64(len(backward)) {
-		return nil, corrupt(d.file(h[0].number, segmentSuffix), 0, fmt.Sprintf("entries after %d are missing", m.base.index))
+	last = cmp.Or(m.last, last)
+	rest, whole := newestSlots(records, m.base.index, last)
+	if whole && m.headEnd != 0 {
+		head, whole = newestSlots(records, m.snapshot.index, m.headEnd)
+	} else if m.snapshot.index < m.base.index || m.snapshot.index > last {
+		whole = false
 	}
-	slices.Reverse(backward)
-	return backward, nil
+	if !whole {
+		return nil, nil, corrupt(d.file(h[0].number, segmentSuffix), 0, fmt.Sprintf("entries after %d are missing", min(m.base.index, m.snapshot.index)))
+	}
+	return head, rest, nil
+}
+
+// newestSlots returns the last that was written of each entry in (after, through], and whether all were.
+func newestSlots(records []*record, after, through uint64) (slots []slot, whole bool) {
+	var written uint64
+	for _, rec := range records {
+		written += uint64(len(rec.slots))
+	}
+	if through-after > written {
+		return nil, false
+	}
+	slots = make([]slot, through-after)
+	for _, rec := range records {
+		for i, s := range rec.slots {
+			if index := rec.firstIndex + uint64(i); index > after && index <= through {
+				slots[index-after-1] = s
+			}
+		}
+	}
+	return slots, !slices.Contains(slots, slot{})
 }

@@ -12,7 +12,7 @@ import (
 var errSalvaged = errors.New("the log is being replaced")
 
 // Salvage writes a new log in place of one that has lost files, even if it has failed: a snapshot of what writeState
-// writes, and the entries after that. If some of those are gone or damaged, the new log is Lost. It does nothing if the log
+// writes, and the entries after that. If some of those are gone, damaged or past a gap, the new log is Lost. It does nothing if the log
 // was discarded, or has a newer snapshot. After an error it may be tried again. Otherwise the Log can only be closed.
 func (l *Log) Salvage(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
 	l.tail.Lock()
@@ -23,8 +23,10 @@ func (l *Log) Salvage(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) 
 	}
 	l.fail(errSalvaged)
 	var entries []*raftpb.Entry
-	// The state may be ahead of the disk, which then holds nothing of use.
-	if term, err := l.termLocked(id.index); err == nil && term == id.term {
+	if m.headEnd != 0 {
+		m.lost, m.seal = true, Seal{}
+	} else if l.passesThroughLocked(id) { // the state may be ahead of the disk, which then holds nothing of use
+		var err error
 		if entries, err = l.Entries(id.index+1, l.lastIndexLocked()+1, math.MaxUint64); errors.Is(err, ErrCorrupt) {
 			l.log.Error("entries after the state are lost", "cause", err)
 			m.lost, m.seal = true, Seal{}

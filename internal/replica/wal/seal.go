@@ -14,6 +14,6 @@ func (l *Log) SetSeal(seal Seal) error {
 
 // breaksSeal reports whether a change to a manifest ends its seal.
 func (c *change) breaksSeal(before *manifest) bool {
-	return len(c.entries) > 0 && !c.again || c.install || c.prove || c.lost ||
+	return len(c.entries) > 0 && !c.again || c.empties || c.prove || c.lost ||
 		c.term != before.term || c.vote != before.vote || c.lineage != before.lineage
 }

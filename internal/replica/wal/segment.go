@@ -25,6 +25,7 @@ func (d directory) createSegment(number, version uint64, sectors []byte) error {
 // createLog publishes a segment whose one write voids all earlier ones.
 func (d directory) createLog(m manifest, entries []*raftpb.Entry) error {
 	var buf sectorBuffer
+	m.last, m.headEnd = 0, 0
 	encodeRecord(&buf, m, entries, m.firstWrite, headerBytes, nil)
 	buf.finish(m.firstWrite, headerBytes)
 	return d.createSegment(m.firstWrite, formatVersion, buf.sectors)

@@ -128,7 +128,7 @@ func (l *Log) saveSnapshot(meta *raftpb.SnapshotMetadata, size int64, writeState
 	if id.index < c.snapshot.index || id.index == c.snapshot.index && !again {
 		return nil
 	}
-	if term, err := l.termLocked(id.index); err != nil || term != id.term {
+	if !l.passesThroughLocked(id) {
 		return fmt.Errorf("save snapshot %d of term %d: the log has no such entry", id.index, id.term)
 	}
 	c.snapshot = id

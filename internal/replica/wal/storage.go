@@ -107,16 +107,16 @@ func (l *Log) locate(lo, hi, maxSize uint64) (uncached []slot, entries []*raftpb
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	if err := l.checkSpanLocked(lo, hi); err != nil {
+	slots, err := l.spanLocked(lo, hi)
+	if err != nil {
 		return nil, nil, err
 	}
 	var size uint64
-	for index := lo; index < hi; index++ {
-		s := v.slots[index-v.base.index-1]
-		if size += uint64(s.size) + entryOverheadBytes; size > maxSize && index > lo {
+	for i, s := range slots {
+		if size += uint64(s.size) + entryOverheadBytes; size > maxSize && i > 0 {
 			break
 		}
-		e := v.cache.get(index)
+		e := v.cache.get(lo + uint64(i))
 		if e == nil {
 			uncached = append(uncached, s)
 		}
@@ -133,7 +133,7 @@ func (l *Log) readEntries(firstIndex uint64, slots []slot, entries []*raftpb.Ent
 	var err error
 	for done := 0; done < len(slots) && err == nil; {
 		from, first := done, slots[done]
-		for done++; done < len(slots) && slots[done].segment == first.segment && slots[done].offset-first.offset < mostBytes; {
+		for done++; done < len(slots) && slots[done].follows(slots[done-1]) && slots[done].offset-first.offset < mostBytes; {
 			done++
 		}
 		piece := slots[from:done]
@@ -171,23 +171,29 @@ func (l *Log) Outline(lo, hi uint64) ([]*raftpb.Entry, error) {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	if err := l.checkSpanLocked(lo, hi); err != nil {
+	slots, err := l.spanLocked(lo, hi)
+	if err != nil {
 		return nil, err
 	}
 	entries := make([]*raftpb.Entry, hi-lo)
-	for i, s := range v.slots[lo-v.base.index-1 : hi-v.base.index-1] {
+	for i, s := range slots {
 		entries[i] = &raftpb.Entry{Index: new(lo + uint64(i)), Term: new(s.term), Type: s.kind.Enum()}
 	}
 	return entries, nil
 }
 
-func (l *Log) checkSpanLocked(lo, hi uint64) error {
-	switch {
-	case lo <= l.view.base.index:
-		return raft.ErrCompacted
+// spanLocked returns the slots of the entries [lo, hi).
+func (l *Log) spanLocked(lo, hi uint64) ([]slot, error) {
+	switch v, snapshot := &l.view, l.view.manifest.snapshot.index; {
+	case lo > snapshot && lo <= v.headEnd && hi <= v.headEnd+1:
+		return v.head[lo-snapshot-1 : hi-snapshot-1], nil
+	case lo <= v.base.index:
+		return nil, raft.ErrCompacted
 	case hi > l.lastIndexLocked()+1:
-		return raft.ErrUnavailable
+		return nil, raft.ErrUnavailable
+	case hi <= lo:
+		return nil, nil
 	default:
-		return nil
+		return v.slots[lo-v.base.index-1 : hi-v.base.index-1], nil
 	}
 }

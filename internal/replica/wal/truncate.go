@@ -2,7 +2,7 @@ package wal
 
 import (
 	"errors"
-	"sort"
+	"slices"
 )
 
 // Truncate removes the segments that hold no entry from keepFrom on and none
@@ -28,7 +28,7 @@ func (l *Log) Truncate(keepFrom uint64) error {
 // EndSegment returns the last entry's index, and has later entries go to a new segment.
 // With a snapshot at that index or past it, Truncate can then remove all that the log holds now.
 func (l *Log) EndSegment() (through uint64, err error) {
-	err = l.amend(func(c *change) { c.last, through = true, l.lastIndexLocked() })
+	err = l.amend(func(c *change) { c.final, through = true, l.lastIndexLocked() })
 	return through, err
 }
 
@@ -40,14 +40,19 @@ func (l *Log) advanceBase(keepFrom uint64) (uint64, error) {
 	c := change{manifest: v.manifest}
 	keepFrom = max(min(keepFrom, c.snapshot.index+1), c.base.index+1)
 	firstSegment := l.tail.segment
-	if keepFrom <= l.lastIndexLocked() {
-		firstSegment = v.slots[keepFrom-c.base.index-1].segment
+	for _, kept := range [][]slot{v.head, v.slots[keepFrom-c.base.index-1:]} {
+		for _, s := range kept { // those that filled a gap are out of order
+			firstSegment = min(firstSegment, s.segment)
+		}
 	}
 	if firstSegment <= v.segments[0].number {
 		return firstSegment, l.Err()
 	}
-	if dropped := sort.Search(len(v.slots), func(i int) bool { return v.slots[i].segment >= firstSegment }); dropped > 0 {
-		c.base = entryID{index: c.base.index + uint64(dropped), term: v.slots[dropped-1].term}
+	for i, s := range slices.Backward(v.slots[:keepFrom-c.base.index-1]) {
+		if s.segment < firstSegment {
+			c.base = entryID{index: c.base.index + uint64(i) + 1, term: s.term}
+			break
+		}
 	}
 	c.firstWrite = firstSegment
 	return firstSegment, l.write(c)

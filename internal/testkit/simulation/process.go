@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -51,10 +52,13 @@ func startProcess(m *machine, log *wal.Log) {
 	if p.beginOrdering(); m.shard != nil && m.shard.edition > 0 {
 		p.later(0, p.feedMirror)
 	}
+	if log.Gap().After != 0 {
+		p.note("start with a gap", "replica", p.id)
+	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id, "as", m.member), InflightBytes: 1 << 20,
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id, "as", m.member), InflightBytes: cmp.Or(m.inflightBytes, 1<<20),
 		Hasty:     m.class().Policy().HastyElections,
 		Placement: m.placement(), Clock: m.sealClock,
 	})
@@ -153,7 +157,12 @@ func (p *process) Send(to uint64, m consensus.Message) {
 		return
 	}
 	decode := overWire(m)
-	p.sendToPeer(to, func(peer *process) { peer.node.Step(decode()) })
+	send := func() { p.sendToPeer(to, func(peer *process) { peer.node.Step(decode()) }) }
+	if len(m.Fill) > 0 {
+		p.later(p.fillDelay(), send)
+	} else {
+		send()
+	}
 }
 
 func (p *process) Persist(job consensus.DiskJob) {
@@ -166,7 +175,8 @@ func (p *process) Persist(job consensus.DiskJob) {
 func (p *process) planWrite() {
 	jobs := p.diskJobs
 	p.once(&p.diskStalled, p.diskDelay(), func() {
-		if err := consensus.Write(p.log, jobs); errors.Is(err, consensus.ErrSuperseded) {
+		gap, copied := p.log.Gap(), p.log.Standing().Copied
+		if err := consensus.Write(p.log, jobs); errors.Is(err, consensus.ErrSuperseded) || errors.Is(err, consensus.ErrGapDropped) {
 			p.amnesiac = true
 			p.kill()
 			p.startAfter(time.Millisecond)
@@ -182,6 +192,7 @@ func (p *process) planWrite() {
 			p.fail(err)
 			return
 		}
+		p.noteGap(gap, copied)
 		if p.log.Standing().Proven {
 			p.checkTrust()
 			p.amnesiac, p.newcomer = false, false

@@ -61,6 +61,8 @@ type world struct {
 	undos                []func()      // end the faults so far
 	bestPlaced, inTheWay uint64        // replicas, or 0
 	calm                 bool          // faults have ended
+	fillsTake            time.Duration // at most; see fillDelay
+	inflightBytes        uint64        // or 0 for the usual
 	clockSkip            time.Duration // that has passed for seals alone
 }
 
@@ -111,7 +113,7 @@ func (w *world) playActs() {
 	}
 	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
 	w.planFaults()
-	w.runFor(w.between(2*time.Second, 8*time.Second))
+	w.runFor(w.between(2*time.Second, 8*time.Second) + 3*w.fillsTake)
 	w.endFaults()
 	// After a disaster, and only then, the operator may step in.
 	if w.countAmnesiacs() > w.minority() && !w.runUntil(recoveryLimit/3, w.writesSince(w.now)) && !w.forceRecovery() {
@@ -214,6 +216,9 @@ func (w *world) forceRecovery() bool {
 		return !slices.ContainsFunc(w.inUse(), func(m *machine) bool { return m.process == nil })
 	})
 	for _, m := range w.byLog() {
+		if p := m.process; p.log.Gap().After != 0 && p.node.Force(w.history.epoch+1) != nil {
+			w.runFor(time.Second) // in which it drops what follows its gap
+		}
 		if m.process.node.Force(w.history.epoch+1) == nil {
 			w.note("forced recovery", "replica", m.id)
 			w.history.beginEpoch()

@@ -67,7 +67,7 @@ func (p *process) SendSnapshot(to uint64, m consensus.Message) {
 		}
 	}
 	p.later(giveUpAfter, func() { end(false) })
-	p.later(p.upTo(100*time.Millisecond), func() {
+	p.later(p.upTo(100*time.Millisecond)+p.fillDelay(), func() {
 		_, r, err := p.log.OpenSnapshot()
 		must(err)
 		file, err := io.ReadAll(r)

@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// Entries of term 2 past 10 were never committed, and must not come back among those of term 3.
+func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
+	const head, through = 10, 18
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		m, l := busyMachine(t)
+		must(t, l.Leap(head, through, 3))
+		filled, last := uint64(head), uint64(through)
+		termAt := func(index uint64) uint64 { return min(2+index/(head+1), 3) }
+		for range 40 {
+			switch r.IntN(5) {
+			case 0:
+				appendEntries(t, l, 3, 1501)
+				last++
+			case 1:
+				at := filled - r.Uint64N(3)
+				must(t, l.SaveSnapshot(metaAt(at, termAt(at)), stateAt(at)))
+				must(t, l.Truncate(math.MaxUint64))
+			case 2:
+				m.reboot()
+				l = m.open(t)
+			default:
+				if filled < through {
+					filled++
+					must(t, l.Fill(entriesMessage(filled, 3, 1501).GetEntries()))
+				}
+			}
+			want := Gap{After: filled, AfterTerm: termAt(filled), Through: through, ThroughTerm: 3}
+			if filled == through {
+				want = Gap{}
+			}
+			if end, _ := l.LastIndex(); l.Gap() != want || end != last || l.Standing().Lost {
+				t.Fatalf("seed %d: the log ends at %d with %+v, want %d with %+v: %s", seed, end, l.Gap(), last, want, l.Standing().Why)
+			}
+			if slices.ContainsFunc(readEntries(t, l), func(e *raftpb.Entry) bool {
+				return e.GetIndex() > head && !proto.Equal(e, entriesMessage(e.GetIndex(), 3, 1501).GetEntries()[0])
+			}) {
+				t.Fatalf("seed %d: an entry is not the one that was written", seed)
+			}
+		}
+	}
+}
+
+func TestALogThatGivesUpWhatFollowsItsGapIsLost(t *testing.T) {
+	for name, giveUp := range map[string]func(*Log) error{
+		"dropped":  (*Log).DropAfterGap,
+		"salvaged": func(l *Log) error { return l.Salvage(metaAt(10, 2), stateAt(10)) },
+	} {
+		m, l := busyMachine(t)
+		must(t, l.Leap(10, 30, 3))
+		appendEntries(t, l, 3, 100)
+		must(t, giveUp(l))
+		l = m.open(t)
+		if last, _ := l.LastIndex(); last != 10 || l.Gap() != (Gap{}) || !l.Standing().Lost || l.Standing().Proven {
+			t.Errorf("%s: the log ends at %d, with %+v and %+v", name, last, l.Gap(), l.Standing())
+		}
+	}
+}
