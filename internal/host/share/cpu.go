@@ -37,11 +37,19 @@ func TakeCores(ctx context.Context, class topology.Class) {
 }
 
 // A Priority is how far the calling process has stepped back.
-type Priority struct{ nice int }
+type Priority struct {
+	nice   int
+	prompt bool // its time slices are short
+}
 
 // GiveWay lowers the priority to what a process has among its neighbours. It never raises it, which only root could.
+// A critical process instead gives way more often, and so gets a core sooner.
 func (p *Priority) GiveWay(self topology.Process, neighbours []topology.Process) error {
 	policy := self.Class.Policy()
+	if policy.Protected && !p.prompt {
+		p.prompt = true
+		return shortenSlices()
+	}
 	nice := policy.Nice
 	if policy.Floods && crowded(neighbours, runtime.NumCPU()) {
 		nice = crowdedNice

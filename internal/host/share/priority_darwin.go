@@ -9,3 +9,5 @@ func lowerPriority(by int) error {
 	}
 	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice+by)
 }
+
+func shortenSlices() error { return nil }

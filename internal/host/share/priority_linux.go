@@ -12,15 +12,36 @@ import (
 
 const maxNice = 19
 
-// lowerPriority makes the whole process nicer. On Linux niceness belongs to a
-// thread, and a new thread inherits its creator's before the kernel lists it.
-// So it goes over the threads until it has seen all that the runtime has begun to make.
+// lowerPriority makes the whole process nicer.
 func lowerPriority(by int) error {
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // the system call returns 20 - nice
 	if err != nil {
 		return err
 	}
 	nice := min(20-priority+by, maxNice)
+	if err := setEachThread(func(id int) error { return unix.Setpriority(unix.PRIO_PROCESS, id, nice) }); err != nil {
+		return err
+	}
+	return lowerAutogroup(nice)
+}
+
+// shortenSlices has the process's threads take a core as soon as they wake. Niceness alone leaves a thread that runs its whole
+// time slice, of some milliseconds, unless the one that wakes has a shorter slice. Kernels before 6.12 ignore the request.
+func shortenSlices() error {
+	const slice = 200 * time.Microsecond
+	return setEachThread(func(id int) error {
+		attributes, err := unix.SchedGetAttr(id, 0)
+		if err != nil {
+			return err
+		}
+		attributes.Runtime = uint64(slice)
+		return unix.SchedSetAttr(id, attributes, 0)
+	})
+}
+
+// setEachThread is for what belongs to a thread, and what a new thread inherits before the kernel lists it.
+// So it goes over the threads until it has seen all that the runtime has begun to make.
+func setEachThread(set func(id int) error) error {
 	begun := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
 	for {
 		threads, err := os.ReadDir("/proc/self/task")
@@ -29,12 +50,12 @@ func lowerPriority(by int) error {
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name()) // the kernel's own numbers
-			if err := unix.Setpriority(unix.PRIO_PROCESS, id, nice); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := set(id); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
 		}
 		if metrics.Read(begun); uint64(len(threads)) >= begun[0].Value.Uint64() {
-			return lowerAutogroup(nice)
+			return nil
 		}
 		time.Sleep(time.Millisecond)
 	}
