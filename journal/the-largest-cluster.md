@@ -30,7 +30,7 @@ What broke:
 
 1. **A replica worked out each change again for each router.** Followers of the pod stripes spent 65% of three cores on unpacking two values and finding their difference. The lease leader spent a quarter of its time compressing the same changes 32 times.
    The rig has four routers of a lane, so it never showed.
-2. **The apiservers' lists of 24 GB took more than 270 s,** on machines that were mostly idle. Only three of sixteen had ended by then.
+2. **The apiservers' lists of 24 GB took minutes,** on machines that were mostly idle. After 270 s only three of the sixteen drills had ended.
 3. **Healing moved stripes onto the lease replicas' machines,** which cut the leases' budget from 3.2 GiB to 1.0. It did make every group whole with no command, through the cut of the zone.
 4. **A get took 57 ms at the median, and a swap 60,** with a third of every machine idle.
 
