@@ -27,6 +27,8 @@ const (
 	slowAfter  = 25 * time.Millisecond
 	slowFor    = 250 * time.Millisecond
 	trialEvery = 5 * time.Second
+	// A relay that takes so many bytes a second, most of a full flood, has no trial. The leader's own link is then the likelier limit.
+	ampleRate = 25e6
 )
 
 // A Planner chooses the way for each of a leader's appends. The zero Planner is ready to use.
@@ -46,7 +48,14 @@ type follower struct {
 	// One append at a time is timed: that which ends at timed, and was sent at timedAt.
 	timed            uint64
 	timedAt, quickAt time.Duration // quickAt is when it last acknowledged one within slowAfter, or owed none
+	recent, before   span          // of what it was sent
 	benchedUntil     time.Duration // it does not relay before this
+}
+
+// A span counts bytes since a time.
+type span struct {
+	since time.Duration
+	bytes int
 }
 
 func (p *Planner) find(id uint64) *follower {
@@ -69,7 +78,7 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 		to = &follower{id: m.GetTo()}
 		p.followers = append(p.followers, to)
 	}
-	if to.via != nil && to.via.slow(now) && now >= p.nextTrial {
+	if to.via != nil && to.via.slow(now) && !to.via.ample(now) && now >= p.nextTrial {
 		to.via.benchedUntil, p.nextTrial = now+slowFor, now+trialEvery
 	}
 	able := func(f *follower, sent uint64) bool {
@@ -77,7 +86,13 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 	}
 	// A slow follower does not take the role for one that is ahead of it.
 	fit := func(f *follower) bool { return !p.relays(f) && (f.acked >= to.acked || !f.slow(now)) }
-	large, last := dataBytes(m) >= leastBytes, Last(m)
+	bytes, last := dataBytes(m), Last(m)
+	large := bytes >= leastBytes
+	// Raft sends to the followers in a fixed order. A slow one must be able to go through one that is about to get the append,
+	// or the leader's link would stay full for as long as the first is behind the second.
+	has := func(f *follower) bool {
+		return able(f, last) || to.slow(now) && f.acked > to.acked && able(f, m.GetIndex())
+	}
 	switch {
 	case !to.onTime(now):
 		to.via = nil
@@ -85,11 +100,11 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 		// It keeps its way even for a small append, which would be rejected if it overtook a large one.
 	default:
 		to.via = nil
-		if i := slices.IndexFunc(p.followers, func(f *follower) bool { return large && able(f, last) && fit(f) }); i >= 0 {
+		if i := slices.IndexFunc(p.followers, func(f *follower) bool { return large && has(f) && fit(f) }); i >= 0 {
 			to.via = p.followers[i]
 		}
 	}
-	if to.send(last, now); to.via == nil {
+	if to.send(last, bytes, now); to.via == nil {
 		return 0
 	}
 	return to.via.id
@@ -111,9 +126,13 @@ func (p *Planner) Heard(m *raftpb.Message, now time.Duration) {
 	}
 }
 
-func (f *follower) send(last uint64, now time.Duration) {
+func (f *follower) send(last uint64, bytes int, now time.Duration) {
+	if now-f.recent.since > slowFor {
+		f.before, f.recent = f.recent, span{since: now}
+	}
+	f.recent.bytes += bytes
 	if f.acked >= f.sent && now-f.timedAt > slowFor { // it has been idle
-		f.quickAt = now
+		f.quickAt, f.before = now, span{since: now}
 	}
 	if f.sent = last; f.acked >= f.timed && last > f.acked {
 		f.timed, f.timedAt = last, now
@@ -121,6 +140,10 @@ func (f *follower) send(last uint64, now time.Duration) {
 }
 
 func (f *follower) slow(now time.Duration) bool { return f.acked < f.sent && now-f.quickAt > slowFor }
+
+func (f *follower) ample(now time.Duration) bool {
+	return float64(f.before.bytes+f.recent.bytes) > ampleRate*(now-f.before.since).Seconds()
+}
 
 func (f *follower) onTime(now time.Duration) bool {
 	if f.acked >= f.sent {
