@@ -47,7 +47,7 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 	}
 	server := rpc.NewServer(rpc.ServerOptions{
 		Priority: priority, TLS: config, Hold: p.trust.Hold, Door: door, Files: files, HTTP: p.httpHandler(), Log: p.log,
-		MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes, Traces: p.tracer != nil,
+		MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes, Traces: p.tracer != nil, PollEvery: p.self.Class.Policy().PollEvery,
 	})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange, time.Time{}) },

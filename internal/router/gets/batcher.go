@@ -62,10 +62,11 @@ type Batcher struct {
 
 	mu       sync.Mutex
 	waiting  *admission.Queue[Get]
-	gathered []Get  // have a turn, and are in no batch yet
-	taken    int    // turns
-	batches  int    // under way
-	boarding *batch // the one of those that takes further gets, or nil
+	gathered []Get         // have a turn, and are in no batch yet
+	line     presence.Line // of the last of those
+	taken    int           // turns
+	batches  int           // under way
+	boarding *batch        // the one of those that takes further gets, or nil
 	leftAt   time.Duration
 	alarm    *time.Timer
 	alarmAt  time.Duration // 0 unless it is set
@@ -95,7 +96,7 @@ func newBatcher(open func(*batch), turns int) *Batcher {
 func (b *Batcher) Submit(t admission.Ticket, get Get) {
 	now := time.Since(b.epoch)
 	retryAfter, refused := b.waiting.Bars(now, t)
-	if !refused {
+	if !refused && !b.gather(get) {
 		retryAfter, refused = b.push(now, t, get)
 	}
 	if refused {
@@ -103,12 +104,36 @@ func (b *Batcher) Submit(t admission.Ticket, get Get) {
 	}
 }
 
+// gather gives a get a turn if one is free, so that none waits. It then leaves with those that were read with it.
+func (b *Batcher) gather(get Get) bool {
+	tie := get.Tie() // once gathered, the get may end at any time
+	b.mu.Lock()
+	if b.taken >= b.turns {
+		b.mu.Unlock()
+		return false
+	}
+	first := len(b.gathered) == 0 || tie.Line != b.line || tie.Line == nil
+	b.gathered, b.taken, b.line = append(b.gathered, get), b.taken+1, tie.Line
+	full := len(b.gathered) == fullBatch
+	b.mu.Unlock()
+	if full {
+		b.advance()
+	} else if first {
+		tie.AfterRead(b.advance)
+	}
+	return true
+}
+
+func (b *Batcher) advance() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.advanceLocked(time.Since(b.epoch))
+}
+
 func (b *Batcher) push(now time.Duration, t admission.Ticket, get Get) (retryAfter time.Duration, refused bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.taken < b.turns { // so none waits
-		b.gathered, b.taken = append(b.gathered, get), b.taken+1
-	} else if retryAfter, ok := b.waiting.Push(now, t, get); !ok {
+	if retryAfter, ok := b.waiting.Push(now, t, get); !ok {
 		return retryAfter, true
 	}
 	b.advanceLocked(now)

@@ -14,7 +14,7 @@ type Line interface {
 	Seen() Sighting
 	// Probe asks the client for an answer.
 	Probe()
-	// AwaitSeen probes the client, and calls then on another goroutine once it has answered or the connection has ended.
+	// AwaitSeen probes the client, and calls then on another goroutine once it has answered or the connection has ended. then must not block.
 	AwaitSeen(then func(open bool))
 }
 

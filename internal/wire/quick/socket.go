@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 )
@@ -30,6 +31,8 @@ type Socket struct {
 
 	in     transfer
 	prompt bool // the read under way does not wait
+	polled bool // no read does
+	dry    bool // the last one found nothing
 	filled bool // the last Read's buffer
 
 	mu      sync.Mutex // guards the rest, since under TLS a Read may write too
@@ -66,7 +69,11 @@ func (s *Socket) Read(p []byte) (int, error) {
 		return 0, nil
 	}
 	n, err := s.in.run(s.raw.Read, p)
-	if n == 0 && err == nil {
+	switch {
+	case n > 0 || err != nil:
+	case s.dry:
+		err = os.ErrDeadlineExceeded // which leaves a tls.Conn readable
+	default:
 		err = io.EOF
 	}
 	s.filled = n == len(p)
@@ -79,6 +86,18 @@ func (s *Socket) ReadArrived(p []byte) int {
 	n, _ := s.Read(p)
 	s.prompt = false
 	return n
+}
+
+// SetPolled is for the reader. While a socket is polled, Read returns os.ErrDeadlineExceeded
+// where it would wait, and the system wakes nobody for the little that arrives between two reads.
+func (s *Socket) SetPolled(polled bool) {
+	wakingBytes := 1
+	if s.polled = polled; polled {
+		wakingBytes = 32 << 10 // with more, Linux would resize the socket's window
+	}
+	_ = s.raw.Control(func(fd uintptr) { // these fail only on a closed socket, which the next Read reports
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, wakingBytes)
+	})
 }
 
 // Emptied reports whether the last read surely took all that had arrived.
@@ -138,7 +157,10 @@ func (t *transfer) call(move func(fd uintptr, p []byte) (int, error), fd uintptr
 	return true
 }
 
-func (s *Socket) readStep(fd uintptr) bool { return s.in.call(ReadNow, fd) || s.prompt }
+func (s *Socket) readStep(fd uintptr) bool {
+	s.dry = !s.in.call(ReadNow, fd)
+	return !s.dry || s.prompt || s.polled
+}
 
 func (s *Socket) writeStep(fd uintptr) bool {
 	for len(s.out.left) > 0 && s.out.err == nil {

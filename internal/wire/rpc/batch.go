@@ -21,7 +21,10 @@ func (c *serverConn) AfterRead(then func()) bool {
 func (c *serverConn) Claim() bool {
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	return c.t.claimLocked()
+	if c.t.polled && c.t.out == nil {
+		c.pingLocked() // so the writes that follow from these answers need not wait for a ping of their own
+	}
+	return !c.t.polled && c.t.claimLocked()
 }
 
 // Serve implements presence.Batcher.
@@ -39,10 +42,14 @@ func (t *transport) uncork() (backlog bool) {
 	t.afterRead, t.in.putOff = t.in.putOff[:0], t.afterRead
 	t.corked.Store(false)
 	backlog = t.budget != nil && t.backloggedLocked()
-	claimed := t.out != nil && t.turns.first == nil && t.pulls.first == nil && t.claimLocked()
+	claimed := t.out != nil && t.turns.first == nil && t.pulls.first == nil && !t.awaitsPollLocked() && t.claimLocked()
 	t.unlock()
-	for _, then := range t.in.putOff {
-		then()
+	if p := t.in.polledBy; p != nil {
+		p.postpone(t.in.putOff)
+	} else {
+		for _, then := range t.in.putOff {
+			then()
+		}
 	}
 	if clear(t.in.putOff); claimed {
 		t.writeUntil(time.Now().Add(readerWritesFor))

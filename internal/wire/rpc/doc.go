@@ -14,6 +14,7 @@
 //	messages.go          DATA frames <-> gRPC messages, within the flow-control windows
 //	write.go             gathers everyone's frames into few writes
 //	batch.go             lets the calls of one read be passed on, and many be answered, together
+//	server_poll.go       reads and writes the connections of a flood at intervals, on one goroutine
 //	server_pull.go       asks detached streams for messages when the client has room
 //	budget.go            bounds the memory that clients can make a server hold
 //	server_presence.go   bounds how long ago a request was sent, and its client last waited for it

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"example.com/keyspace.git/internal/wire/presence"
-	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // pings is what a server knows of when its client was last there.
@@ -15,7 +14,7 @@ import (
 // A request may have spent any time in a socket, behind a cut or a pause, and its timeout does not say when it began.
 // Pings bound that with no common clock. A request that follows a ping's acknowledgement was sent after
 // that ping, and a client that gave up before the ping reached it has said so ahead of the acknowledgement.
-// A connection is pinged only when a handler asks, so one that is idle or only reads costs nothing.
+// A connection is pinged only when a handler asks or while it is polled, so one that is idle costs nothing.
 type pings struct {
 	last    atomic.Pointer[presence.Sighting]
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
@@ -59,7 +58,7 @@ func (c *serverConn) AwaitSeen(then func(open bool)) {
 	defer c.t.unlock()
 	c.pings.waiting = append(c.pings.waiting, then)
 	if c.pingLocked(); c.t.err != nil {
-		c.pings.wakeLocked(false)
+		go c.pings.takeWaitingLocked(false)()
 	}
 }
 
@@ -99,18 +98,21 @@ func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	seen.GivenUp = p.givenUp
 	p.last.Store(&seen)
 	p.pinging.Store(false)
-	p.wakeLocked(true)
+	if tell := p.takeWaitingLocked(true); tell != nil {
+		c.t.afterRead = append(c.t.afterRead, tell)
+	}
 	return true
 }
 
-func (p *pings) wakeLocked(open bool) {
-	if waiting := p.waiting; len(waiting) > 0 {
-		p.waiting = nil
-		go func() {
-			warm.Stack()
-			for _, then := range waiting {
-				then(open)
-			}
-		}()
+// takeWaitingLocked returns what tells those who wait, or nil if none does.
+func (p *pings) takeWaitingLocked(open bool) (tell func()) {
+	waiting := p.waiting
+	if p.waiting = nil; len(waiting) == 0 {
+		return nil
+	}
+	return func() {
+		for _, then := range waiting {
+			then(open)
+		}
 	}
 }

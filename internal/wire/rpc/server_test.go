@@ -372,7 +372,9 @@ func TestUnaryCallsDoNotAllocate(t *testing.T) {
 		end.sendWindow = maxWindow
 	}
 	carry := func(from, to *transport) {
-		must(to.handleFrames(from.out.b))
+		if _, _, err := to.handleFrames(from.out.b); err != nil {
+			panic(err)
+		}
 		from.out.b = from.out.b[:0]
 	}
 

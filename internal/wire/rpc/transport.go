@@ -66,6 +66,9 @@ type transport struct {
 	maxMessageBytes int
 	// budget bounds memory. It is nil in a client, whose caller decides what it asks for.
 	budget *budget
+	// poller is nil unless the connection may be polled. In a server, only the reader changes lastStreamID.
+	poller    *poller
+	openCalls atomic.Int32 // unary ones
 	// startWriter is t.write, bound once so that starting it allocates nothing.
 	startWriter func()
 
@@ -87,6 +90,8 @@ type transport struct {
 	draining, closing bool
 	// due lists the streams whose callbacks the holder of mu must run.
 	due, lastDue *stream
+	// polled says that the poller reads the connection, and writes what little has gathered.
+	polled bool
 	// afterRead is what the reader must do once it is no longer corked.
 	afterRead []func()
 
@@ -146,7 +151,7 @@ func (t *transport) greetLocked(settings ...http2.Setting) {
 func (t *transport) unlock() {
 	t.accountOutputLocked()
 	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0 || t.mayPullLocked()
-	start := pending && !t.writing && !t.corked.Load()
+	start := pending && !t.writing && !t.corked.Load() && !t.awaitsPollLocked()
 	if start {
 		t.writing = true
 	}
