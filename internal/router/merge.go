@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/readroom"
@@ -44,9 +43,9 @@ func newMerge(q *query, room *room) *merge {
 	return &merge{query: new(*q), room: room, unread: q.pieces, revisions: map[*shard]int64{}}
 }
 
-func (m *merge) totals() totals                            { return m.sum }
-func (m *merge) readAhead(context.Context, *readroom.Pass) {}
-func (m *merge) aheadBytes() int                           { return 0 }
+func (m *merge) totals() totals                                 { return m.sum }
+func (m *merge) readAhead(context.Context, *readroom.Pass) bool { return false }
+func (m *merge) aheadBytes() int                                { return 0 }
 
 func (m *merge) next(ctx context.Context) (kvs []byte, _ *link.Buffer, err error) {
 	if op := &m.op; op.SortOrder == pb.RangeRequest_NONE && !op.InKeyOrder() && !op.Filtered() && !op.CountOnly && op.Limit > 0 {
@@ -143,12 +142,7 @@ func (m *merge) advance(ctx context.Context, h *head) (err error) {
 			return err
 		}
 	}
-	message, n := protowire.ConsumeBytes(h.rest[1:]) // after the one-byte tag
-	if n < 0 {
-		return protowire.ParseError(n)
-	}
-	h.rest = h.rest[1+n:]
-	if err := h.kv.Parse(message); err != nil {
+	if h.rest, err = h.kv.ParseNext(h.rest); err != nil {
 		return err
 	}
 	at, _ := slices.BinarySearchFunc(m.heads, h, func(a, b *head) int { return m.compare(&a.kv, &b.kv) })

@@ -147,7 +147,7 @@ func (q *query) collect(ctx context.Context, room *room) (response, error) {
 			parts[0] = q.summary(t)
 			return response{parts: parts}, nil
 		}
-		if scan.readAhead(ctx, room.pass); scan.aheadBytes() == 0 {
+		if !scan.readAhead(ctx, room.pass) {
 			if err := room.grow(ctx, q.stepBytes()); err != nil {
 				return response{}, err
 			}

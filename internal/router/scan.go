@@ -6,6 +6,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -21,8 +22,8 @@ type scan interface {
 	// next returns more of RangeResponse's kvs field, perhaps none, and the buffer that it is in, if any. The caller owns both.
 	next(context.Context) ([]byte, *link.Buffer, error)
 	totals() totals
-	// readAhead begins later steps, if it can and as far as the pass has room to spare.
-	readAhead(context.Context, *readroom.Pass)
+	// readAhead begins later steps, if it can and as far as the pass has room to spare. It reports whether that now has room for the next.
+	readAhead(context.Context, *readroom.Pass) bool
 	// aheadBytes is the memory for the steps that were begun and not yet returned.
 	aheadBytes() int
 }
@@ -37,7 +38,11 @@ func (q *query) scan(room *room) scan {
 	if q.pieces != nil {
 		return newMerge(q, room)
 	}
-	return &cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small()}
+	c := cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small()}
+	if c.bulk && stripes.Count(q.shard.client) > 0 {
+		return &stripedScan{whole: c}
+	}
+	return &c
 }
 
 // stepBytes is about the most memory that one step of the scan needs.
@@ -76,6 +81,8 @@ type cursor struct {
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
 	begun  bool
 	sum    totals
+	items  int64 // in the last page
+	stripe shardclient.Stripe
 
 	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
 	cuts []shardapi.Cut
@@ -92,7 +99,7 @@ func (c *cursor) request(skip int) shardclient.Read {
 	for _, cut := range c.cuts[:skip] {
 		movePast(&op, cut)
 	}
-	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk}
+	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk, Stripe: c.stripe}
 	switch {
 	case !c.begun:
 		read.Op = shardapi.OpRange
@@ -121,8 +128,13 @@ func movePast(op *etcdwire.Op, cut shardapi.Cut) {
 	}
 }
 
-func (c *cursor) readAhead(ctx context.Context, pass *readroom.Pass) {
-	for !c.sum.done && len(c.ahead) < min(maxPagesAhead, 1+len(c.cuts)) && pass.TryGrow(shardapi.PageBytes) {
+func (c *cursor) readAhead(ctx context.Context, pass *readroom.Pass) bool {
+	c.readPagesAhead(ctx, pass, maxPagesAhead, shardapi.PageBytes)
+	return len(c.ahead) > 0
+}
+
+func (c *cursor) readPagesAhead(ctx context.Context, pass *readroom.Pass, pages, bytesEach int) {
+	for !c.sum.done && len(c.ahead) < min(pages, 1+len(c.cuts)) && pass.TryGrow(bytesEach) {
 		read, arrived := c.request(len(c.ahead)), make(chan page, 1)
 		c.ahead = append(c.ahead, arrived)
 		go func() { arrived <- c.shard.readPage(ctx, c.ticket, read) }()
@@ -145,7 +157,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 			c.op.Revision = p.revision
 		}
 	}
-	c.begun, c.pinned = true, true
+	c.begun, c.pinned, c.items = true, true, p.Items
 	c.sum.more, c.sum.done = p.More, len(p.Next) == 0
 	movePast(&c.op, shardapi.Cut{Items: p.Items, Next: bytes.Clone(p.Next)})
 	if len(c.cuts) > 0 && c.cuts[0].Items == p.Items && bytes.Equal(c.cuts[0].Next, p.Next) {

@@ -223,6 +223,11 @@ func (c *Client) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
 
 // Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
 func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	if q.Stripe.Of == len(c.stripes) {
+		return c.stripes[q.Stripe.Number].Borrow(ctx, q)
+	} else if q.Stripe.Of != 0 {
+		return shardapi.Reply{Code: shardapi.Restriped}, nil
+	}
 	switch q.Op {
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		stripe, code := c.stripeOf(shardapi.OpRange, q.Body)

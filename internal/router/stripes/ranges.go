@@ -111,8 +111,21 @@ func (c *Client) share(limit int64) int64 {
 	if limit <= 0 {
 		return fitting
 	}
-	mean := float64(limit) / stripes
-	return min(limit, fitting, int64(min(mean+3*math.Sqrt(mean)+2, math.MaxInt32)))
+	return min(fitting, LikelyShare(limit, len(c.stripes)))
+}
+
+// Count returns how many stripes serve a shard, which is 0 if it has none.
+func Count(s Shard) int {
+	if c, ok := Serving(s).(*Client); ok {
+		return len(c.stripes)
+	}
+	return 0
+}
+
+// LikelyShare returns how many of so many keys one stripe has, but for one time in a thousand.
+func LikelyShare(limit int64, stripes int) int64 {
+	mean := float64(limit) / float64(stripes)
+	return min(limit, int64(min(mean+3*math.Sqrt(mean)+2, math.MaxInt32)))
 }
 
 // listPage merges by key, as far as the lowest key after which some stripe has more.

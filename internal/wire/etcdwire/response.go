@@ -85,6 +85,15 @@ func (kv *KeyValue) Parse(b []byte) error {
 	return nil
 }
 
+// ParseNext reads the first of a RangeResponse's kvs into kv, and returns the others.
+func (kv *KeyValue) ParseNext(kvs []byte) (rest []byte, err error) {
+	f := fields{rest: kvs}
+	if !f.next() {
+		return nil, ErrMalformed
+	}
+	return f.rest, kv.Parse(f.data)
+}
+
 // ParseKeyValues reads the kvs of a RangeResponse.
 func ParseKeyValues(b []byte) (kvs []KeyValue, err error) {
 	f := fields{rest: b}

@@ -34,9 +34,14 @@ type Read struct {
 	Partial func(reply shardapi.Reply, recycle func())
 	// Fed, if set, is shared by the reads of one feed, and lets replicas leave out values that the router holds.
 	Fed *held.Fed
+	// Stripe, unless it is zero, narrows a striped shard's read to one stripe's keys.
+	Stripe Stripe
 
 	reign shardapi.Reign
 }
+
+// A Stripe is one of so many. A shard that no longer has that many answers Restriped.
+type Stripe struct{ Number, Of int }
 
 // Read waits for the answer to a read, moving it to another replica when need
 // be. It returns NoLeader if no replica can answer in time, and Unknown if ctx

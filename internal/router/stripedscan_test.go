@@ -1,0 +1,143 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/stripes"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
+)
+
+const listTrip = time.Millisecond
+
+// A listedStripe answers ranges that have no end, after a round trip.
+type listedStripe struct {
+	stripes.Shard
+	kvs  []etcdwire.KeyValue
+	sent *atomic.Int64
+}
+
+func (*listedStripe) View() shardclient.View { return shardclient.View{} }
+func (*listedStripe) Close()                 {}
+
+func (s *listedStripe) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	reply, _ := s.Borrow(ctx, q)
+	return reply
+}
+
+func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	time.Sleep(listTrip)
+	var request etcdwire.Request
+	_ = request.Parse(shardapi.OpRange, q.Body)
+	op := request.Ops[0]
+	first, _ := slices.BinarySearchFunc(s.kvs, op.Key, func(kv etcdwire.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
+	page := shardapi.Page{Count: int64(len(s.kvs) - first)}
+	for _, kv := range s.kvs[first:] {
+		if page.More = page.Items == op.Limit; page.More {
+			break
+		} else if page.Items > 0 && len(page.KVs)+kv.FieldSize() > shardapi.PageBytes {
+			page.Next = kv.Key
+			break
+		}
+		page.KVs, page.Items = kv.Append(page.KVs, 2), page.Items+1
+	}
+	s.sent.Add(int64(len(page.KVs)))
+	body, buffer := link.Room(len(page.KVs) + 64)
+	return shardapi.Reply{Revision: op.Revision, Body: page.Append(body)}, buffer
+}
+
+type stripedList struct {
+	*testing.T
+	kvs   []etcdwire.KeyValue
+	shard *shard
+	sent  atomic.Int64
+}
+
+func newStripedList(t *testing.T, keys int, size func() int) *stripedList {
+	l := &stripedList{T: t, shard: &shard{pageReads: make(chan struct{}, maxPageReads)}}
+	l.shard.flowPages[0] = make(chan struct{}, maxPageReads/2)
+	filler := make([]byte, 2<<20)
+	for i := range keys {
+		l.kvs = append(l.kvs, etcdwire.KeyValue{Key: fmt.Appendf(nil, "key-%06d", i), Mod: 2, Value: filler[:size()]})
+	}
+	return l
+}
+
+func (l *stripedList) deal(count int) {
+	time.Sleep(time.Second) // for the reads ahead
+	synctest.Wait()
+	groups := make([]stripes.Shard, count)
+	for number := range groups {
+		groups[number] = &listedStripe{sent: &l.sent, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
+	}
+	l.shard.client = stripes.New(&listedStripe{}, groups, func() time.Duration { return 0 })
+	l.Cleanup(l.shard.client.Close)
+}
+
+// list returns the bytes that it listed, and the round trips that it took.
+func (l *stripedList) list(limit, roomBytes int, between func()) (bytesListed int, trips int) {
+	defer time.Sleep(time.Second)
+	q := &query{claim: claim{shard: l.shard}, op: etcdwire.Op{Key: []byte("key"), End: []byte{0}, Revision: 2, Limit: int64(limit)}}
+	scan, pass, began := q.scan(nil), readroom.NewPool(roomBytes).Empty(q.ticket), time.Now()
+	wanted := l.kvs
+	if limit > 0 {
+		wanted = wanted[:min(limit, len(wanted))]
+	}
+	more := len(wanted) < len(l.kvs)
+	for ; !scan.totals().done; between() {
+		page, buffer, err := scan.next(l.Context())
+		kvs, _ := etcdwire.ParseKeyValues(page)
+		same := func(a, b etcdwire.KeyValue) bool { return bytes.Equal(a.Key, b.Key) && len(a.Value) == len(b.Value) }
+		if err != nil || !slices.EqualFunc(kvs, wanted[:min(len(kvs), len(wanted))], same) || len(kvs) > 1 && len(page) > shardapi.PageBytes {
+			l.Fatalf("with %d keys to go of a limit of %d, came a wrong page of %d: %v", len(wanted), limit, len(kvs), err)
+		}
+		wanted, bytesListed = wanted[len(kvs):], bytesListed+len(page)
+		buffer.Recycle()
+		pass.Hold(scan.aheadBytes())
+		scan.readAhead(l.Context(), pass)
+	}
+	if got := scan.totals(); len(wanted) > 0 || got.more != more || got.count != int64(len(l.kvs)) {
+		l.Fatalf("a limit of %d left %d keys out, and ended with %+v", limit, len(wanted), got)
+	}
+	return bytesListed, int(time.Since(began) / listTrip)
+}
+
+func TestAListOfStripesIsWholeWhateverItsRoomAndTheirNumber(t *testing.T) {
+	for seed := range uint64(16) {
+		synctest.Test(t, func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			l := newStripedList(t, 150, func() int { return r.IntN(3 << r.IntN(20)) })
+			l.deal(1 + r.IntN(1<<r.IntN(8)))
+			l.list([]int{0, 149, 150, 151, 2 + r.IntN(150)}[min(seed%8, 4)], 1<<(22+r.IntN(8)), func() {
+				if r.IntN(10) == 0 {
+					l.deal(1 + r.IntN(20))
+				}
+			})
+		})
+	}
+}
+
+func TestAListOfStripesReadsAheadAndLittleTwice(t *testing.T) {
+	for _, count := range []int{3, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			l := newStripedList(t, 40_000, func() int { return 1000 })
+			l.deal(count)
+			listed, trips := l.list(30_000, listBytes, func() {})
+			if sent := int(l.sent.Load()); trips > listed/shardapi.PageBytes/2 || sent > listed*9/8 {
+				t.Errorf("on %d stripes, %d bytes took %d round trips and %d bytes", count, listed, trips, sent)
+			}
+		})
+	}
+}
