@@ -1,12 +1,16 @@
 package operate
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -203,28 +207,56 @@ func TestAWipedMachineWhoseFileNamesNoLivingPeer(t *testing.T) {
 	f.waitReady()
 }
 
-// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must serve no client and no router.
+// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must serve no client and no restored router.
 func TestAWipedMachineDoesNotServeForThoseThatARestoreLeftBehind(t *testing.T) {
 	t.Parallel()
-	f := foundOneShard(t)
-	first, endpoint, saved := filepath.Join(t.TempDir(), "first.yaml"), routerOn(f.file(), "a"), filepath.Join(t.TempDir(), "backup")
-	replicas := f.file().Default().Replicas
-	write(t, first, read(t, f.ConfigFile))
-	run(t, f.Cluster, "backup", saved, "--config", first)
-	f.add("d", "e")
-	f.change("replace-machine", "b", "d")
-	f.change("replace-machine", "c", "e")
-	f.stopEach([]string{"d", "e"})
-	f.wipe("a", "b", "c")
-	for _, name := range []string{"a", "b", "c"} {
-		f.start(name, "--config", first, "--restore", saved)
+	for _, how := range []string{"in an apply", "still named"} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			first, file, saved := filepath.Join(t.TempDir(), "first.yaml"), f.file(), filepath.Join(t.TempDir(), "backup")
+			write(t, first, read(t, f.ConfigFile))
+			run(t, f.Cluster, "backup", saved, "--config", first)
+			f.add("d", "e")
+			f.change("replace-machine", "b", "d")
+			restored, behind := []string{"a", "b"}, []string{"c", "d"}
+			if how == "in an apply" {
+				restored, behind = []string{"a", "b", "c"}, []string{"d", "e"}
+				f.change("replace-machine", "c", "e")
+				f.stop("a")
+				f.edit("shards: [default]", "shards: [{name: default, history: 7m}]")
+				command := f.Spawn(f.Executable, "apply", "--config", f.ConfigFile)
+				f.waitUntil("the apply to wait for a", func() bool { op := f.catalog().Operation; return op != nil && op.Blocked })
+				command.Signal(syscall.SIGKILL)
+			}
+			f.stopEach(behind)
+			f.wipe(restored...)
+			for _, name := range restored {
+				f.start(name, "--config", first, "--restore", saved)
+			}
+			f.waitUntil("the restored catalog to start a router", func() bool { return listening(routerOn(file, "b")) })
+			f.stopEach(restored[1:])
+			f.wipe("a")
+
+			f.startEach(behind)
+			f.start("a", "--config", first)
+			f.waitUntil("a's replica to join those that were left behind", func() bool {
+				return slices.ContainsFunc(harness.Shard(f.statusOn("d"), "default").Replicas, func(r adminapi.ReplicaStatus) bool { return r.Machine == "a" && r.Voting() })
+			})
+			f.Spawn(f.Executable, "router", "--dir", filepath.Join(f.Dir, "b"), "--id", "main-b")
+			f.waitUntil("the restored router to be refused", func() bool {
+				return strings.Contains(read(t, filepath.Join(f.Dir, "b", "logs", "main-b.log")), "a restore has left")
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), twoRoundsOfAsking)
+			defer cancel()
+			served := make(chan error, 1)
+			go func() {
+				_, err := f.Dial(nil, routerOn(file, "b")).Get(ctx, "key", clientv3.WithSerializable())
+				served <- err
+			}()
+			if f.expectNeverStarts(routerOn(file, "a")); <-served == nil {
+				t.Error("the restored router serves keys that were left behind")
+			}
+		})
 	}
-	f.waitReadyOn("a", 1)
-	put(t, f.Dial(nil, endpoint), "key", "restored")
-	f.stopEach([]string{"b", "c"})
-	f.wipe("a")
-	f.startEach([]string{"d", "e"})
-	f.start("a", "--config", first)
-	f.expectNeverStarts(replicas[slices.IndexFunc(replicas, func(r *topology.Replica) bool { return r.Machine.Name == "a" })].Address)
-	f.expectNeverStarts(endpoint)
 }

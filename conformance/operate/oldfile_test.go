@@ -156,6 +156,8 @@ func TestOldFilesServeForAWipedMachineAndForARestore(t *testing.T) {
 	expect(t, f.Dial(nil, f.waitReadyOn("a", 2).Endpoints...), "key", "saved")
 	f.wipe("b")
 	startOld("b")
+	write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+	f.change("apply") // by its old file, b and c could have been restored without a
 	f.waitReadyOn("b", 2)
 }
 

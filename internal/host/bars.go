@@ -34,12 +34,12 @@ func (l *Local) barred(m topology.Process) string {
 		return "its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + m.Machine.Name + "`"
 	case isReplica(m) && slices.Contains(l.taken.Renumbered, m.Machine.Name):
 		return "it has a new address, which a peer's machine has yet to learn: bring that back, or start a machine with an empty directory under its name"
-	case isReplica(m) && l.Unbidden == 0:
+	case isReplica(m):
 		return ""
 	case l.leftBehind != "":
 		return l.leftBehind
 	case l.Unbidden != 0:
-		return "no machine with replicas in its own file belongs to the cluster that has claimed it: if no restore has left that cluster behind, run `keyspace apply`"
+		return unbidden
 	case !l.briefed:
 		return "it may have missed a denial, so its routers start once most machines of some shard have answered"
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/controller"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
@@ -21,6 +22,7 @@ const (
 	askSoon     = 100 * time.Millisecond // after the start; each pause is then a little longer
 	askAgain    = 2 * time.Second
 	mostSeeds   = 16
+	groupsAsked = 8
 	askedAtOnce = 3 // by a machine that waits for nothing: there may be thousands of those
 )
 
@@ -94,11 +96,16 @@ func (l *Local) askAround(ctx context.Context, widely bool, claimant string) (he
 	return len(answers) > 0
 }
 
-// informants returns the addresses of the machines with replicas in a file, which may be nil, and of some in the machine's own.
+// informants returns the addresses of some machines in the machine's own file, and of some groups in another, which may be nil.
+// It draws those anew each time, so that what it asks does not grow with the cluster.
 func (l *Local) informants(file *topology.Cluster) (addresses []string) {
-	machines := slices.Concat(adminapi.Stores(l.own), l.own.Machines[:min(len(l.own.Machines), mostSeeds)])
+	machines := slices.Concat(adminapi.Stores(l.own), controller.Founders(l.own), l.own.Machines[:min(len(l.own.Machines), mostSeeds)])
 	if file != nil {
-		machines = append(machines, file.Stores()...)
+		for _, i := range rand.Perm(len(file.Shards))[:min(len(file.Shards), groupsAsked)] {
+			for _, r := range file.Shards[i].Replicas {
+				machines = append(machines, r.Machine)
+			}
+		}
 	}
 	for _, m := range machines {
 		addresses = append(addresses, m.AdminAddress)
@@ -112,7 +119,7 @@ func (l *Local) noteKin(kin answers) {
 	l.briefed = l.briefed || l.listening && !l.unconfirmed && slices.ContainsFunc(l.cluster.Shards, func(shard *topology.Shard) bool {
 		return adminapi.MostOf(shard, func(m *topology.Machine) bool { return answered(m) || l.runs(m) })
 	})
-	if l.Unbidden != 0 && slices.ContainsFunc(l.own.Stores(), answered) {
+	if l.Unbidden != 0 && l.rulesOutRestore(kin) {
 		l.Unbidden = 0
 		_ = l.saveHost() // or it asks again after a restart
 	}

@@ -99,7 +99,7 @@ type site struct {
 	Removed  []string        `json:"removed,omitempty"`
 
 	Source   source `json:"source,omitempty"`
-	Unbidden uint64 `json:"unbidden,omitempty"` // the revision at which it joined, until that is known to be right; see join.go
+	Unbidden uint64 `json:"unbidden,omitempty"` // drawn by a new directory, and kept until its routers may start; see unbidden.go
 	// OwnRules were in force under a release that let each machine have its own. Their denials hold here until the next `apply`.
 	OwnRules *access.Config `json:"own_rules,omitempty"`
 }
@@ -132,6 +132,16 @@ func openSite(path string) (*site, error) {
 		return nil, errors.Join(fmt.Errorf("%s names no machine of the cluster", d.path("host.json")), err)
 	}
 	return s, nil
+}
+
+// position returns the lineage that the machine follows now, and the revision of its file.
+func (d dir) position() (lineage, revision uint64, err error) {
+	var saved site
+	text, err := os.ReadFile(d.path("host.json"))
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	return saved.Lineage.ID, saved.Revision, err
 }
 
 // save writes cluster.yaml after all that must be said of it, since its presence means that the directory is complete.

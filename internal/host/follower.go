@@ -40,7 +40,8 @@ type follower struct {
 }
 
 func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
-	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: tenure.NewCallers(s.cluster, s.dir.lineageID, stopGrace)}
+	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: tenure.NewCallers(s.cluster, stopGrace)}
+	s.cluster.SetLineage(s.Lineage.ID)
 	f.giveWay(s.cluster)
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
@@ -73,6 +74,11 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	lineage, _, err := f.site.dir.position()
+	if err != nil {
+		return nil, err
+	}
+	f.site.cluster.SetLineage(lineage)
 	f.site.cluster.Follow(latest)
 	f.heard.Store(0)
 	f.takeShare(latest)

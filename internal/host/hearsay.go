@@ -51,7 +51,7 @@ func (f *follower) followHearsay(ctx context.Context, client *adminapi.Client) {
 func (f *follower) hear(state *catalog.State) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if lineage, saved := f.site.dir.position(); state.Lineage.ID != lineage || state.FileRevision < saved || state.FileRevision <= f.heard.Load() {
+	if lineage, saved, err := f.site.dir.position(); err != nil || state.Lineage.ID != lineage || state.FileRevision < saved || state.FileRevision <= f.heard.Load() {
 		return
 	}
 	if file, err := f.site.cluster.ParseLater([]byte(state.File)); err == nil && file.WantedOn(f.self.ID) == f.self.Machine.Name {

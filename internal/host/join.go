@@ -16,9 +16,7 @@ import (
 //
 // Invariant: a directory that holds a restore's data never follows an earlier lineage, unless that has a quorum
 // and the same members, which makes it the restore of one machine beside a cluster that runs on.
-// A machine that has a lineage leaves it only for a later restore's. A new directory has nothing to go by but its own
-// file: it runs processes only for a lineage that the file's machines belong to, or in which an operator applies.
-// Even a replica must wait, since the restored routers call its address and cannot tell whose history it has.
+// A machine that has a lineage leaves it only for a later restore's. For a new directory, see unbidden.go.
 
 // A source is what a founder's replicas came from.
 type source string
@@ -63,10 +61,7 @@ func (l *Local) considerJoining(ctx context.Context, all answers) {
 		if err == nil {
 			l.log.Info("this machine joins the cluster", "generation", file.Generation)
 			l.update(func() {
-				if l.outside, l.leftBehind, l.Unbidden = "", "", 0; j.isUnbidden(state) {
-					l.Unbidden = state.Revision
-					_ = l.saveHost() // before the catalog's copy, which fails too if this does
-				}
+				l.outside, l.leftBehind = "", ""
 				l.clerk.Take(state)
 			})
 			return
@@ -149,12 +144,6 @@ func (j joiner) isLed(lineage catalog.Lineage) bool {
 		}
 	}
 	return false
-}
-
-// isUnbidden reports whether a new directory's own file has machines with replicas, and none of them answers for a lineage.
-func (j joiner) isUnbidden(state *catalog.State) bool {
-	return j.site.unconfirmed && slices.ContainsFunc(j.own.Stores(), func(m *topology.Machine) bool { return !j.site.runs(m) }) &&
-		!j.anyStore(func(v adminapi.View) bool { return v.State.Lineage == state.Lineage })
 }
 
 func (j joiner) anyStore(is func(adminapi.View) bool) bool {

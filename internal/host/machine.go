@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -135,6 +136,9 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		l.Removed = slices.Concat(l.Removed, removedIn(l.cluster))
 	default:
 		founds, l.unconfirmed = false, !used
+	}
+	if l.unconfirmed {
+		l.Unbidden = rand.Uint64() | 1
 	}
 	if err := l.prepare(before, o.Found); err != nil {
 		return err

@@ -41,6 +41,7 @@ func (l *Local) showView(r *http.Request) (any, error) {
 	}
 	v.State.Cluster, v.Build, v.Certificate = l.own.ID, build.This(), l.client.Trust.Name()
 	v.Waits, v.Unproven, v.TLS = cmp.Or(now.trouble, now.waits), now.unproven, l.own.Machines[0].TLS
+	v.Unbidden = now.site.Unbidden
 	v.Size, _ = share.Measure(now.site.dir.path("data")) // none, if the machine does not say
 	return v, nil
 }

@@ -92,14 +92,13 @@ func (l *Local) hasMissed(to clerk.Copy) bool {
 
 // after returns the site as a revision leaves it.
 func (s site) after(to clerk.Copy, name string) *site {
-	applied := to.Operation.Kind == catalog.Apply
 	if len(s.Machines) == 1 && s.Machines[0] != name {
 		s.Machines, s.Formerly = []string{name}, s.Machines[0]
 	}
-	if applied || s.Revision > 0 && to.Cluster.Generation > s.cluster.Generation {
+	if to.Operation.Kind == catalog.Apply || s.Revision > 0 && to.Cluster.Generation > s.cluster.Generation {
 		s.OwnRules = nil
 	}
-	if applied && (to.Operation.Running() || to.Operation.Begun > s.Unbidden) {
+	if slices.Contains(to.Admitted, s.Unbidden) {
 		s.Unbidden = 0
 	}
 	s.cluster, s.unconfirmed, s.Lineage, s.Revision, s.Removed = to.Cluster, false, to.Lineage, to.FileRevision, to.Removed

@@ -45,7 +45,7 @@ type peer struct {
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
-	h := link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
+	h := link.Hello{Cluster: c.Cluster.ID, Lineage: c.Cluster.Lineage(), Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
 	if purpose == link.Raft { // for firstOwnership; on any other connection it would be held against a file from before a split
 		h.Claim = string(c.Cluster.Ownership(c.self.Shard).Append(nil))
 	}
@@ -100,7 +100,8 @@ func (c *core) admitPeer(h link.Hello, certificate string, hangUp func()) (p *pe
 
 func (c *core) keepConnected(p *peer) {
 	refused := func(err error) { c.Log.Error("cannot connect to a replica", "address", p.Address, "error", err) }
-	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLSTo(c.Cluster.PassesFor(p.Replica)), c.hello(p.Replica, link.Raft), refused, func(conn *link.Conn) {
+	hello := func() link.Hello { return c.hello(p.Replica, link.Raft) }
+	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLSTo(c.Cluster.PassesFor(p.Replica)), hello, refused, func(conn *link.Conn) {
 		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
 		defer c.versions.hold(conn.Version, conn.Close)()
 		if c.versions.check(conn.Version) != nil {

@@ -37,6 +37,7 @@ type State struct {
 	Healing Healing      `json:"healing,omitzero"`
 
 	Operation Operation `json:"operation,omitzero"` // the one that runs, or else the last
+	Admitted  []uint64  `json:"admitted,omitempty"` // by the last request that had any
 }
 
 // A Lineage is one life of a cluster: from its founding or a restore, until the next restore.
@@ -119,6 +120,8 @@ type Request struct {
 	File string `json:"file,omitempty"`
 	// Healed is how many of healing's moves an Apply's File has taken in. It is refused if there have been others.
 	Healed int `json:"healed,omitempty"`
+	// Admits has the new directories that an Apply's command has seen. They take that for the operator's word on the lineage.
+	Admits []uint64 `json:"admits,omitempty"`
 	// Rules replace the catalog's with no operation. Only `keyspace up` asks that.
 	Rules *access.Config `json:"-"`
 	// End ends the operation, if it still runs. Moves that have begun go on.

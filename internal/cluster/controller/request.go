@@ -47,6 +47,9 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return nil, errors.New("healing has just moved a process, and this change could undo that: run the command again")
 	}
 	next.Operation = catalog.Operation{ID: asked.ID, Kind: asked.Kind, Command: asked.Command, All: asked.All, Begun: next.Revision}
+	if request.Admits != nil {
+		next.Admitted = request.Admits
+	}
 	return withRequestedFile(next, file, request.File, next)
 }
 

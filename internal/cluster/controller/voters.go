@@ -25,12 +25,24 @@ func Founding(file *topology.Cluster, source string, epoch uint64, removed []str
 		fmt.Fprintln(origin, shard.Name, shard.Listed())
 	}
 	state := &catalog.State{Cluster: file.ID, Removed: absentFrom(file, removed)}
-	state.Voters = chooseVoters(file, func(name string) (candidate, bool) {
-		return candidate{Voter: catalog.Voter{Machine: name}, newcomer: true}, true
-	})
+	state.Voters = firstVoters(file)
 	fmt.Fprintln(origin, state.Voters)
 	state.Lineage = catalog.Lineage{ID: origin.Sum64() | 1, Epoch: epoch}
 	return state, setFile(state, file)
+}
+
+func firstVoters(file *topology.Cluster) []catalog.Voter {
+	return chooseVoters(file, func(name string) (candidate, bool) {
+		return candidate{Voter: catalog.Voter{Machine: name}, newcomer: true}, true
+	})
+}
+
+// Founders returns the machines of which most must meet to found a catalog from a file.
+func Founders(file *topology.Cluster) (machines []*topology.Machine) {
+	for _, v := range firstVoters(file) {
+		machines = append(machines, file.Machine(v.Machine))
+	}
+	return machines
 }
 
 func absentFrom(file *topology.Cluster, names []string) []string {

@@ -4,7 +4,7 @@
 // A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
 // steps: decode, check and expand the defaults, then place. The result depends
 // on the file alone, so every machine that reads it agrees. A Cluster is safe
-// for concurrent use. Once built it changes only in what Shard.Members and Replica.Locate answer, and at a split's cutover.
+// for concurrent use. Once built it changes only in what Shard.Members and Replica.Locate answer, in its Lineage, and at a split's cutover.
 package topology
 
 import (
@@ -67,7 +67,8 @@ type Cluster struct {
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
 	followed *atomic.Pointer[Cluster] // the last file that Follow was given
-	cutover  *cutover                 // nil unless a shard is copying
+	kin      *kinship
+	cutover  *cutover // nil unless a shard is copying
 	shards   map[string]*Shard
 	replicas map[string]*Replica
 	routers  map[string]*Router

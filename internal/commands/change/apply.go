@@ -65,7 +65,13 @@ func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o Appl
 	if err != nil {
 		return err
 	}
-	state, err := s.catalog.Request(ctx, catalog.Request{Operation: operation, File: string(text), Healed: o.Healed.record.Moves()})
+	request := catalog.Request{Operation: operation, File: string(text), Healed: o.Healed.record.Moves()}
+	for _, supervisor := range s.supervisors {
+		if supervisor.Unbidden != 0 {
+			request.Admits = append(request.Admits, supervisor.Unbidden)
+		}
+	}
+	state, err := s.catalog.Request(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -37,7 +37,8 @@ type Client struct {
 	http       *http.Client
 	downAfter  time.Duration // how long Describe waits for a process
 	asking     chan struct{} // a slot for each process that it is waiting for
-	silent     []string      // the machines that do not answer the catalog's leader
+	lineage    uint64
+	silent     []string // the machines that do not answer the catalog's leader
 }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If
@@ -97,6 +98,16 @@ func (c *Client) Patient() *Client {
 	return &patient
 }
 
+// LineageHeader names the caller's lineage. Replicas and routers of another refuse it.
+const LineageHeader = "Keyspace-Lineage"
+
+// Of returns a client that calls in the name of a lineage.
+func (c *Client) Of(lineage uint64) *Client {
+	kin := *c
+	kin.lineage = lineage
+	return &kin
+}
+
 // Close closes idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -118,6 +129,9 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	request, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
 	if err != nil {
 		return nil, err
+	}
+	if c.lineage != 0 {
+		request.Header.Set(LineageHeader, fmt.Sprint(c.lineage))
 	}
 	response, err := c.http.Do(request)
 	if err != nil {

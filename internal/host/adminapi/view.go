@@ -37,6 +37,8 @@ type View struct {
 	// Waits says why it does not run all that its file gives it. Unproven has its lone replicas that wait for `keyspace vouch`.
 	Waits    string   `json:"waits,omitempty"`
 	Unproven []string `json:"unproven,omitempty"`
+	// Unbidden is the number by which a request Admits the machine, while its routers wait for that.
+	Unbidden uint64 `json:"unbidden,omitempty"`
 }
 
 // A Trouble is why a supervisor that runs counts as silent, such as that it cannot save the catalog.

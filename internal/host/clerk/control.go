@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/controller"
 	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -94,6 +95,7 @@ func (r *reign) begin(latest Copy) {
 	first := r.world.State == nil
 	r.world.State, r.world.File, r.world.Groups, r.since = latest.State, latest.Cluster, nil, time.Now()
 	r.world.Editions = nil
+	latest.Cluster.SetLineage(latest.State.Lineage.ID)
 	if first && !r.Whole {
 		r.Log.Info("this machine leads the catalog", "revision", latest.Revision)
 	}
@@ -117,6 +119,8 @@ func (r *reign) observe() controller.World {
 	r.world.Age, r.world.Abandoned = time.Since(r.since), r.holds.note(r.world.State.Operation.ID, 0)
 	return r.world
 }
+
+func (r *reign) kin() *adminapi.Client { return r.Client.Of(r.world.State.Lineage.ID) }
 
 func (r *reign) note(change func(*catalog.Progress)) {
 	r.mu.Lock()
@@ -143,7 +147,7 @@ func (r *reign) obey(ctx context.Context, orders []controller.Order) (taken bool
 	errs := make([]error, len(orders))
 	var ordering sync.WaitGroup
 	for i, o := range orders {
-		ordering.Go(func() { errs[i] = r.Client.Post(ctx, o.Leader.AdminAddress, "/members", o.Step, nil) })
+		ordering.Go(func() { errs[i] = r.kin().Post(ctx, o.Leader.AdminAddress, "/members", o.Step, nil) })
 	}
 	ordering.Wait()
 	for i, o := range orders {
@@ -171,7 +175,7 @@ func (r *reign) ask(ctx context.Context, d controller.Decision) {
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(d.AskGroups))) {
 		asking.Go(func() {
-			_, report, _ := r.Client.Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader
+			_, report, _ := r.kin().Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader
 			mu.Lock()
 			defer mu.Unlock()
 			r.world.Groups[name] = report

@@ -28,22 +28,22 @@ type Callers struct {
 }
 
 // NewCallers returns a replica's side. A router that is dropped while it is connected has grace to finish its calls.
-func NewCallers(file *topology.Cluster, lineage func() uint64, grace time.Duration) *Callers {
-	return &Callers{lineage: lineage, grace: grace, file: file, open: map[*caller]bool{}}
+func NewCallers(file *topology.Cluster, grace time.Duration) *Callers {
+	return &Callers{lineage: file.Lineage, grace: grace, file: file, open: map[*caller]bool{}}
 }
 
-// dropsLocked does not take a router for dropped that may only have a later file. Generations of two lineages cannot be compared.
+// dropsLocked does not take a router for dropped that may only have a later file.
 func (all *Callers) dropsLocked(c *caller) bool {
 	if at := all.file.MachineOf(c.id); at != nil && at.Name == c.machine {
 		return false
 	}
-	return all.file.Generation > c.generation || c.lineage != 0 && c.lineage != all.lineage()
+	return all.file.Generation > c.generation
 }
 
 // Admit refuses a router that the file has dropped, and calls hangUp if a later one does so before release. Other callers give no name.
 func (all *Callers) Admit(name, certificate string, hangUp func()) (release func(), err error) {
 	c := &caller{hangUp: hangUp}
-	if parts, _ := fmt.Sscanf(name, nameFormat, &c.generation, &c.id, &c.machine, &c.lineage); parts < 3 {
+	if parts, _ := fmt.Sscanf(name, nameFormat, &c.generation, &c.id, &c.machine); parts < 3 {
 		return func() {}, nil
 	}
 	all.mu.Lock()

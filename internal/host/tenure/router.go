@@ -28,12 +28,11 @@ const (
 type identity struct {
 	generation  int
 	id, machine string
-	lineage     uint64 // 0 if it started before the catalog was founded
 }
 
-const nameFormat = "%d %q %q %x"
+const nameFormat = "%d %q %q"
 
-// verdict begins the refusal of a dropped router. A replica that a restore has left behind refuses sound routers too, so it names the lineage.
+// verdict begins the refusal of a dropped router. It names the lineage, since a replica that has none may have been left behind by a restore, and refuse sound routers too.
 func verdict(lineage uint64) string { return fmt.Sprintf("dropped in lineage %x:", lineage) }
 
 // A Router is a router's side. It implements shardclient.Tenure.
@@ -50,9 +49,9 @@ type Router struct {
 // ErrDropped is the cause with which a router's context ends.
 var ErrDropped = errors.New("the cluster no longer has this router")
 
-// NewRouter also returns a context that ends if the router is dropped. lineage returns the ID of its machine's.
-func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Process, lineage func() uint64) (*Router, context.Context) {
-	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name, lineage()), lineage: lineage, tickedAt: time.Now()}
+// NewRouter also returns a context that ends if the router is dropped.
+func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Process) (*Router, context.Context) {
+	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name), lineage: file.Lineage, tickedAt: time.Now()}
 	r.running, r.end = context.WithCancelCause(ctx)
 	go func() {
 		for pause.For(r.running, tickEvery) {

@@ -41,6 +41,7 @@ const (
 // A Hello opens a connection and names the replica that the dialer means to reach.
 type Hello struct {
 	Cluster string
+	Lineage uint64 // see topology.Cluster.AdmitKin
 	Shard   string
 	To      uint64
 	From    uint64 // the dialer, if it is a replica
@@ -59,7 +60,7 @@ func (h Hello) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, magic), uint64(version.Newest)), uint64(version.Oldest))
 	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
 	b = codec.AppendBytes(codec.AppendBytes(b, h.FromAddress), h.Claim)
-	return append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose))
+	return codec.AppendUint(append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose)), h.Lineage)
 }
 
 func parseHello(b []byte) (Hello, error) {
@@ -76,7 +77,7 @@ func parseHello(b []byte) (Hello, error) {
 		return Hello{}, fmt.Errorf("the caller's build speaks %v, and this replica's speaks %v", theirs, version.Spoken())
 	}
 	h := Hello{Version: common, Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
-	h.To, h.From, h.Purpose = r.Uint(), r.Uint(), Purpose(r.Byte())
+	h.To, h.From, h.Purpose, h.Lineage = r.Uint(), r.Uint(), Purpose(r.Byte()), r.Uint()
 	return h, r.Err()
 }
 

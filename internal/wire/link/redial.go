@@ -18,11 +18,11 @@ type Target interface {
 // Maintain keeps a connection to target until ctx ends. It calls use with each
 // new connection, and closes that and dials again when use returns. It calls
 // refused when a peer refuses us, once for each reason in a row.
-func Maintain(ctx context.Context, target Target, config *tls.Config, hello Hello, refused func(error), use func(*Conn)) {
+func Maintain(ctx context.Context, target Target, config *tls.Config, hello func() Hello, refused func(error), use func(*Conn)) {
 	lastRefusal := ""
 	for failures := 0; ctx.Err() == nil; failures++ {
 		address, there, release := target.Locate(ctx)
-		conn, err := Dial(there, address, config, hello)
+		conn, err := Dial(there, address, config, hello())
 		var badCertificate *tls.CertificateVerificationError
 		switch {
 		case err == nil:

@@ -45,7 +45,8 @@ func (c *Client) connect(r *replica) {
 		c.tenure().Refused(err)
 	}
 	c.links.Go(func() {
-		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), c.hello(r, link.Writes), refused, func(conn *link.Conn) {
+		hello := func() link.Hello { return c.hello(r, link.Writes) }
+		link.Maintain(ctx, r.member, c.options.Trust.ClientTLSTo(c.options.Cluster.PassesFor(r.member)), hello, refused, func(conn *link.Conn) {
 			defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
 			c.listen(r, conn)
 		})
