@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -19,8 +18,31 @@ const askTimeout = time.Second
 // answers are the views of other supervisors of the cluster, by address.
 type answers map[string]adminapi.View
 
-// ask leaves out the files that a machine with a state does not need.
+// ask returns the views with only those states whole that a machine which has one may need. It fetches each of those once.
 func (l *Local) ask(ctx context.Context, addresses []string, has *catalog.State) answers {
+	type stamp struct{ lineage, revision, file uint64 }
+	stampOf := func(v adminapi.View) stamp { return stamp{v.State.Lineage.ID, v.State.Revision, v.FileHash} }
+	all, sources := l.views(ctx, addresses, "/catalog?brief"), map[stamp]string{}
+	for address, v := range all { // in random order, so that no machine is asked by all
+		if s := v.State; (s.Revision > 0 || v.Founding) && (s.Lineage.ID != has.Lineage.ID || s.Revision > has.Revision) {
+			sources[stampOf(v)] = address
+		}
+	}
+	whole := l.views(ctx, slices.Collect(maps.Values(sources)), "/catalog")
+	for address, v := range all {
+		if source, needed := sources[stampOf(v)]; !needed {
+			continue
+		} else if state := whole[source].State; state.Lineage == v.State.Lineage || v.Founding && state.File != "" {
+			v.State = state
+			all[address] = v
+		} else {
+			delete(all, address)
+		}
+	}
+	return all
+}
+
+func (l *Local) views(ctx context.Context, addresses []string, path string) answers {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -32,7 +54,7 @@ func (l *Local) ask(ctx context.Context, addresses []string, has *catalog.State)
 		}
 		asking.Go(func() {
 			var v adminapi.View
-			err := l.client.Get(ctx, address, fmt.Sprintf("/catalog?lineage=%d&has=%d", has.Lineage.ID, has.Revision), &v)
+			err := l.client.Get(ctx, address, path, &v)
 			if adminapi.StatusOf(err) == http.StatusNotFound || err == nil && v.State.Cluster == l.own.ID { // the first is of a release with no catalog
 				mu.Lock()
 				defer mu.Unlock()

@@ -15,6 +15,7 @@ import (
 //	GET  /catalog         the machine's copy, and its view of the leader
 //	GET  /catalog/report  how its processes are, once it runs ?revision=
 //	GET  /catalog/current whether cluster.yaml is that of the copy
+//	POST /relay           ask a batch of the cluster's processes for a command
 //	GET  /rules           the admission rules in force here
 //	POST /restart?id=     stop one process and start it again
 //	POST /vouch?id=       start a shard's only replica, on an operator's word for its disk
@@ -28,6 +29,9 @@ func (l *Local) serveControl() error {
 	routes.Handle("GET /catalog", adminserver.Answer(l.showView))
 	routes.Handle("GET /catalog/report", adminserver.Answer(l.showReport))
 	routes.Handle("GET /catalog/current", adminserver.Answer(l.serveCurrent))
+	routes.HandleFunc("POST /relay", func(w http.ResponseWriter, r *http.Request) {
+		l.client.ServeRelay(w, r, l.standing.Load().site.cluster)
+	})
 	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.rulesInForce(), nil }))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /vouch", l.control(l.vouchForLoner))

@@ -107,15 +107,18 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 	}
 	all := l.ask(ctx, l.informants(l.cluster), &catalog.State{})
 	var others, alike int
-	stores := adminapi.Stores(l.cluster)
+	stores, files := adminapi.Stores(l.cluster), map[string]*topology.Cluster{"": nil}
 	for _, m := range l.cluster.Machines {
 		isStore := slices.Contains(stores, m)
 		if isStore && !l.runs(m) {
 			others++
 		}
 		state := all[m.AdminAddress].State
-		theirs, err := l.cluster.ParseLater([]byte(state.File))
-		if err != nil {
+		if _, parsed := files[state.File]; !parsed {
+			files[state.File], _ = l.cluster.ParseLater([]byte(state.File))
+		}
+		theirs := files[state.File]
+		if theirs == nil {
 			continue // it does not answer, or its directory is new
 		}
 		if theirs.Generation > l.cluster.Generation && o.Layout == "" {

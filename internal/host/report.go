@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/controller"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/build"
@@ -36,8 +37,11 @@ func (l *Local) showView(r *http.Request) (any, error) {
 	if after, err := strconv.ParseUint(r.FormValue("after"), 10, 64); err == nil && v.State.Revision > 0 && v.State.FileRevision <= after {
 		v.State.File = ""
 	}
-	if has, err := strconv.ParseUint(r.FormValue("has"), 10, 64); err == nil && isLineage(r, v.State.Lineage.ID) && v.State.Revision <= has {
-		v.State.File = ""
+	if r.Form.Has("brief") {
+		v.State = catalog.State{Lineage: v.State.Lineage, Revision: v.State.Revision, FileRevision: v.State.FileRevision}
+	}
+	if now.site.OwnRules != nil {
+		v.OwnRules = new(now.site.rulesInForce())
 	}
 	v.State.Cluster, v.Build, v.Certificate = l.own.ID, build.This(), l.client.Trust.Name()
 	v.Waits, v.Unproven, v.TLS = cmp.Or(now.trouble, now.waits), now.unproven, l.own.Machines[0].TLS

@@ -13,6 +13,11 @@ type campaign struct {
 	peers    map[string]*peer
 	promises map[string]promise // for this ballot and the next revision
 	proposed *State
+
+	// Poll follows each answer. Unless it has news, or a beat may be due, it looks only at the machines that have answered since.
+	polled   news
+	polledAt time.Duration
+	answered []string
 }
 
 type promise struct {
@@ -84,8 +89,12 @@ func (n *Node) Poll(now time.Duration) (due []Message) {
 	if c == nil {
 		return nil
 	}
-	busy := false
-	for _, name := range n.machines {
+	names, busy := c.answered, true
+	if all := (news{c.ballot, state.Revision, n.Leads(now), c.proposed != nil}); all != c.polled || now-c.polledAt >= voterBeat/10 {
+		names, busy, c.polled, c.polledAt = n.machines, false, all, now
+	}
+	c.answered = nil
+	for _, name := range names {
 		_, votes := state.Voter(name)
 		latest := news{c.ballot, state.Revision, n.Leads(now), votes && c.proposed != nil}
 		if !votes && !latest.leads {
@@ -137,7 +146,7 @@ func (n *Node) Hear(now time.Duration, m Message, r *Reply) {
 		return
 	}
 	p := c.peers[m.To]
-	if !p.down {
+	if c.answered = append(c.answered, m.To); !p.down {
 		p.missed = m.sent
 	}
 	// A founder that has lost its disk has no committed state to copy. It counts as any lost disk does, which may forget its vote at once.

@@ -17,9 +17,9 @@ const (
 
 // move takes each group a step towards its placement, the most important first, and reports whether all are there.
 // A group's log takes each step first, and the file then lists what the log has.
-// With all, it also asks the groups that are not moving. One may have obeyed a late order, for a move that was called off.
+// With all, it then asks every other group until that has once been found there. One may have obeyed a late order, for a move that was called off.
 func (r *round) move(all bool) (done bool) {
-	m := mover{round: r, copying: map[string]int{}}
+	m := mover{round: r, copying: map[string]int{}, unlisted: map[string][]roster.Member{}}
 	for _, report := range r.Groups {
 		for _, id := range report.In(roster.Learner) {
 			m.copying[report.Member(id).Machine]++
@@ -30,14 +30,24 @@ func (r *round) move(all bool) (done bool) {
 	var arrived []string
 	for _, group := range byRank(r.File.Shards) {
 		moving := slices.Contains(r.State.Moving, group.Name)
-		if !moving && !all {
+		found := condition{"found " + r.State.Operation.ID, group.Name}
+		if _, before := r.Memory[found]; before && !moving {
+			r.keep(found)
+			continue
+		} else if !moving && (!all || len(r.State.Moving) > 0) {
+			done = done && !all
 			continue
 		}
 		if report, fresh := r.group(group.Name); !fresh || !m.step(group, report) {
 			done = false
 		} else if moving {
 			arrived = append(arrived, group.Name)
+		} else {
+			r.lasted(found)
 		}
+	}
+	if len(m.unlisted) > 0 {
+		r.changeFile(r.File.WithGroups(m.unlisted))
 	}
 	if len(arrived) > 0 {
 		r.edit().Moving = slices.DeleteFunc(slices.Clone(r.edit().Moving), func(name string) bool { return slices.Contains(arrived, name) })
@@ -50,9 +60,10 @@ func (r *round) move(all bool) (done bool) {
 
 type mover struct {
 	*round
-	copying  map[string]int // learners, by machine
-	copies   int            // those on machines that answer
-	obstacle string         // of the most important group that is stuck. It counts once no other advances
+	copying  map[string]int             // learners, by machine
+	copies   int                        // those on machines that answer
+	unlisted map[string][]roster.Member // by group, if the file has others
+	obstacle string                     // of the most important group that is stuck. It counts once no other advances
 }
 
 func (m *mover) stuck(format string, args ...any) {
@@ -122,7 +133,7 @@ func (m *mover) lists(group *topology.Shard, members []roster.Member) bool {
 	if slices.Equal(roster.IDs(members), roster.IDs(group.Listed())) {
 		return true
 	}
-	m.changeFile(m.File.WithGroup(group.Name, members))
+	m.unlisted[group.Name] = members
 	return false
 }
 
@@ -172,7 +183,7 @@ func (m *mover) replaceFounders(group *topology.Shard) bool {
 			members[i].Place, moved = group.Wanted[i], append(moved, group.Wanted[i].Machine)
 		}
 	}
-	if 2*founders <= len(members) || len(moved) == 0 || !m.changeFile(m.File.WithGroup(group.Name, members)) {
+	if 2*founders <= len(members) || len(moved) == 0 || !m.changeFile(m.File.WithGroups(map[string][]roster.Member{group.Name: members})) {
 		return false
 	}
 	m.Next.Renumbered = slices.Concat(m.Next.Renumbered, moved)

@@ -64,6 +64,7 @@ type Cluster struct {
 	HealAfter time.Duration
 
 	file     file           // what Encode writes
+	text     []byte         // that, if it is at hand
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
 	followed *atomic.Pointer[Cluster] // the last file that Follow was given

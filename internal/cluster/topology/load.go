@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"time"
 
@@ -109,6 +111,9 @@ func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
 
 // EncodeWithRemoved is Encode for a file that also names the machines which have left.
 func (c *Cluster) EncodeWithRemoved(names []string) ([]byte, error) {
+	if c.text != nil && len(names) == 0 {
+		return c.text, nil
+	}
 	f := c.file
 	f.Removed = names
 	return encode(f)
@@ -136,6 +141,9 @@ func ParseProtection(text []byte) (tls bool, rules access.Config, err error) {
 func (c *Cluster) WithAdmission(rules access.Config) *Cluster {
 	changed := *c
 	changed.Admission, changed.file.Admission = rules, rules
+	if !rules.Equal(c.Admission) {
+		changed.text = nil
+	}
 	return &changed
 }
 
@@ -167,7 +175,7 @@ func (c *Cluster) securing(s *source) (*Cluster, error) {
 // WithGeneration returns a copy of c with another generation.
 func (c *Cluster) WithGeneration(generation int) *Cluster {
 	changed := *c
-	changed.Generation, changed.file.Generation = generation, generation
+	changed.Generation, changed.file.Generation, changed.text = generation, generation, nil
 	return &changed
 }
 
@@ -180,7 +188,12 @@ func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
 	case s.ID != c.ID:
 		return nil, fmt.Errorf("this is the cluster with id %s, and the file's id is %q", c.ID, s.ID)
 	}
-	return c.securing(s)
+	alike := reflect.DeepEqual(s.TLS, c.file.TLS) && s.Removed == nil
+	later, err := c.securing(s)
+	if err == nil && alike && maps.Equal(later.file.Placement, s.Placement) {
+		later.text = text
+	}
+	return later, err
 }
 
 // SameLayout reports whether two files agree on all but their generation and TLS paths.

@@ -182,10 +182,10 @@ func (c *Cluster) membersIn(running *Cluster, shard *Shard) []roster.Member {
 	return members
 }
 
-// WithGroup returns c with other members for one group.
-func (c *Cluster) WithGroup(name string, members []roster.Member) (*Cluster, error) {
+// WithGroups returns c with other members for some groups.
+func (c *Cluster) WithGroups(changed map[string][]roster.Member) (*Cluster, error) {
 	return c.withMembers(c.file, func(s *Shard) []roster.Member {
-		if s.Name == name {
+		if members, ok := changed[s.Name]; ok {
 			return members
 		}
 		return s.Listed()

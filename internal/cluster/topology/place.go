@@ -55,7 +55,12 @@ func (b *builder) place() error {
 	}
 	p := placer{on: map[*Machine]*tenancy{}, census: b.census, isNew: b.isNew(), sets: map[*Shard][][]*Machine{}}
 	for _, m := range b.cluster.Machines {
-		p.on[m] = &tenancy{classes: map[Class]int{}, stripes: map[*Shard]int{}, leads: map[*Shard]int{}, dead: slices.Contains(b.dead, m.Name)}
+		p.on[m] = &tenancy{classes: map[Class]int{}, stripes: map[*Shard]int{}, leads: map[*Shard]int{}}
+	}
+	for _, name := range b.dead {
+		if m := b.cluster.machines[name]; m != nil {
+			p.on[m].dead = true
+		}
 	}
 	p.evenShare = (len(b.cluster.replicas)-1)/max(p.stores, 1) + 1
 	for _, g := range b.groups {

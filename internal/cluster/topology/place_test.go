@@ -180,7 +180,7 @@ func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
 			}
 		}
 		members := append(before.Shard("pods").Listed(), roster.Member{ID: 9, Place: target.Replica("pods-1").Place()})
-		if step, err = step.WithGroup("pods", members); err != nil {
+		if step, err = step.WithGroups(map[string][]roster.Member{"pods": members}); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 		saved, _ := step.Encode()

@@ -136,7 +136,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(s.rulesInForce(ctx), target, o)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
 		return err
 	}
 	if err != nil {

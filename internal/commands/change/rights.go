@@ -32,18 +32,12 @@ func (s *session) checkRoles(target *topology.Cluster) error {
 }
 
 // rulesInForce adds to the catalog's rules those that machines had of their own when they were upgraded, and keep until the first change.
-func (s *session) rulesInForce(ctx context.Context) access.Config {
-	var addresses []string
-	for _, supervisor := range s.supervisors {
-		if supervisor.State.Lineage == s.state.Lineage && supervisor.State.FileRevision == s.state.FileRevision {
-			addresses = append(addresses, supervisor.Address)
-		}
-	}
+func (s *session) rulesInForce() access.Config {
 	rules := s.cluster.Admission
-	answers, _, _ := s.client.RulesAt(ctx, addresses)
-	for _, own := range answers {
-		if !own.Equal(s.cluster.Admission) {
-			rules = rules.And(own)
+	for _, supervisor := range s.supervisors {
+		current := supervisor.State.Lineage == s.state.Lineage && supervisor.State.FileRevision == s.state.FileRevision
+		if own := supervisor.OwnRules; current && own != nil && !own.Equal(s.cluster.Admission) {
+			rules = rules.And(*own)
 		}
 	}
 	return rules

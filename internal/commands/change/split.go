@@ -124,7 +124,7 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) error {
 	if err := s.reviewBudgets(ctx, done); err != nil {
 		return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
 	}
-	return s.commit(ctx, next.WithAdmission(s.rulesInForce(ctx)))
+	return s.commit(ctx, next.WithAdmission(s.rulesInForce()))
 }
 
 // commit makes a file the cluster's, and waits for the machines to take it.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/build"
@@ -29,17 +27,21 @@ type census struct {
 
 // askProcesses returns the processes that answer, on machines whose supervisors do.
 func (s *session) askProcesses(ctx context.Context) []*process {
-	var asking errgroup.Group
-	asking.SetLimit(atOnce)
 	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return !s.runs(p.Machine.Name) })
+	answers := s.askAll(ctx, adminapi.AskReport, all)
 	for _, p := range all {
-		asking.Go(func() error {
-			p.report, _ = s.client.Report(ctx, p.ID, p.AdminAddress) // one that is down will start from what is installed
-			return nil
-		})
+		_ = answers[p.AdminAddress].Decode(&p.report) // one that is down will start from what is installed
+		p.report.Build = answers[p.AdminAddress].Build
 	}
-	_ = asking.Wait()
 	return slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
+}
+
+func (s *session) askAll(ctx context.Context, q adminapi.Question, processes []*process) map[string]adminapi.Answer {
+	var asked []topology.Process
+	for _, p := range processes {
+		asked = append(asked, p.Process)
+	}
+	return s.client.Within(askTimeout).AskAll(ctx, q, adminapi.TargetsOf(asked))
 }
 
 // wasTooSlow reports whether a process of any release says that a program did not tell its version in time, as on a busy machine.
@@ -144,16 +146,10 @@ func (s *session) checkOneProtocol(ctx context.Context) error {
 
 // versionsInForce names, for each cluster version, a replica that is at it.
 func (s *session) versionsInForce(ctx context.Context, c census) map[version.Number]string {
-	replicas := c.where(func(p *process) bool { return p.Shard != nil })
-	statuses := make([]replica.Status, len(replicas))
-	var asking errgroup.Group
-	asking.SetLimit(atOnce)
-	for i, p := range replicas {
-		asking.Go(func() error { return s.ask(ctx, p.AdminAddress, "/status", &statuses[i]) })
-	}
-	_ = asking.Wait() // its peers tell as much as one that has just gone
 	found := map[version.Number]string{}
-	for _, status := range statuses {
+	for _, answer := range s.askAll(ctx, adminapi.AskStatus, c.where(func(p *process) bool { return p.Shard != nil })) {
+		var status replica.Status
+		_ = answer.Decode(&status) // its peers tell as much as one that has just gone
 		found[status.ClusterVersion] = status.ID
 	}
 	delete(found, 0) // of those that have yet to open their logs

@@ -38,7 +38,7 @@ type Client struct {
 	downAfter  time.Duration // how long Describe waits for a process
 	asking     chan struct{} // a slot for each process that it is waiting for
 	lineage    uint64
-	silent     []string // the machines that do not answer the catalog's leader
+	silent     map[string]bool // the machines that do not answer the catalog's leader
 }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If
@@ -92,19 +92,25 @@ func NewClient(cluster *topology.Cluster, store *trust.Store, local Local) *Clie
 
 // Patient returns a client that gives a busy process longer to answer before
 // describing it as down, for callers that act on the answer.
-func (c *Client) Patient() *Client {
-	patient := *c
-	patient.downAfter = patientTimeout
-	return &patient
+func (c *Client) Patient() *Client { return c.Within(patientTimeout) }
+
+// Within returns a client that takes a process for down after so long.
+func (c *Client) Within(d time.Duration) *Client {
+	other := *c
+	other.downAfter = d
+	return &other
 }
 
 // LineageHeader names the caller's lineage. Replicas and routers of another refuse it.
 const LineageHeader = "Keyspace-Lineage"
 
-// Of returns a client that calls in the name of a lineage.
-func (c *Client) Of(lineage uint64) *Client {
+// Of returns a client that calls in the name of a lineage, and does not wait long for its silent machines.
+func (c *Client) Of(lineage uint64, silent []string) *Client {
 	kin := *c
-	kin.lineage = lineage
+	kin.lineage, kin.silent = lineage, map[string]bool{}
+	for _, name := range silent {
+		kin.silent[name] = true
+	}
 	return &kin
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Members returns a group's leader, and its current account of the group. A replica that is silent holds nothing up.
 func (c *Client) Members(ctx context.Context, group *topology.Shard) (*topology.Replica, roster.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		from   *topology.Replica
@@ -20,8 +20,13 @@ func (c *Client) Members(ctx context.Context, group *topology.Shard) (*topology.
 	answers := make(chan answer, len(group.Replicas))
 	for _, r := range group.Replicas {
 		go func() {
-			a := answer{from: r}
-			a.err = c.Get(ctx, r.AdminAddress, "/members?shard="+group.Name, &a.report)
+			a, timeout := answer{from: r}, reportTimeout
+			if c.IsSilent(r.Machine) { // the others all refuse while a change is being committed
+				timeout = statusTimeout
+			}
+			asking, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
+			a.err = c.Get(asking, r.AdminAddress, "/members?shard="+group.Name, &a.report)
 			answers <- a
 		}()
 	}

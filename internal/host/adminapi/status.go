@@ -3,12 +3,9 @@ package adminapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -175,11 +172,12 @@ func (c *Client) describeProcesses(ctx context.Context) (Status, map[string]Supe
 	var stores map[string]Supervisor
 	var asking sync.WaitGroup
 	asking.Go(func() { stores = c.Supervisors(ctx, Stores(c.Cluster)) })
+	answers := c.AskAll(ctx, AskStatus, TargetsOf(c.Cluster.Processes()))
 	for i, shard := range c.Cluster.Shards {
-		asking.Go(func() { status.Shards[i] = c.DescribeShard(ctx, shard) })
+		asking.Go(func() { status.Shards[i] = c.describeShard(ctx, shard, answers) })
 	}
 	for i, router := range c.Cluster.Routers {
-		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
+		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router, answers[router.AdminAddress]) })
 	}
 	asking.Wait()
 	status.judgeMachines(stores)
@@ -223,13 +221,21 @@ func (s ShardStatus) lacksMajority() bool {
 // DescribeShard is Describe for one Raft group, which may come from another file of the same cluster.
 // It then says only whether the shard commits.
 func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
+	var targets []Target
+	for _, r := range shard.Replicas {
+		targets = append(targets, Target{r.Machine.Name, r.AdminAddress})
+	}
+	return c.describeShard(ctx, shard, c.AskAll(ctx, AskStatus, targets))
+}
+
+func (c *Client) describeShard(ctx context.Context, shard *topology.Shard, answers map[string]Answer) ShardStatus {
 	status := ShardStatus{
 		Name: shard.Name, Class: shard.Class, Prefixes: append([]string{}, shard.Prefixes...),
 		Endpoints: c.Cluster.Endpoints(shard), Replicas: make([]ReplicaStatus, len(shard.Replicas)),
 	}
 	var asking sync.WaitGroup
 	for i, r := range shard.Replicas {
-		asking.Go(func() { status.Replicas[i] = c.describeReplica(ctx, r) })
+		asking.Go(func() { status.Replicas[i] = c.describeReplica(ctx, r, answers[r.AdminAddress]) })
 	}
 	asking.Wait()
 	status.judge()
@@ -260,10 +266,10 @@ func (s *ShardStatus) judge() {
 	}
 }
 
-func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
+func (c *Client) describeReplica(ctx context.Context, r *topology.Replica, answer Answer) ReplicaStatus {
 	var own replica.Status
 	status := ReplicaStatus{Role: RoleDown, Member: r.RaftID, Leaving: r.Leaving}
-	status.ProcessStatus = c.ask(ctx, r.Process(), "/status", &own)
+	status.ProcessStatus = c.describeProcess(ctx, r.Process(), answer, &own)
 	if len(status.Argv) > 0 {
 		status.DataDir = c.local.DataDir(r.ID)
 	}
@@ -283,9 +289,9 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 	return status
 }
 
-func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterStatus {
+func (c *Client) describeRouter(ctx context.Context, r *topology.Router, answer Answer) RouterStatus {
 	var view routerView
-	status := RouterStatus{ProcessStatus: c.ask(ctx, r.Process(), "/status", &view)}
+	status := RouterStatus{ProcessStatus: c.describeProcess(ctx, r.Process(), answer, &view)}
 	if status.Up = status.Problem == ""; status.Up {
 		status.Problem = view.lacks(c.Cluster, r)
 	}
@@ -298,22 +304,10 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 	return status
 }
 
-// ask gets a path from a process. The status has a Problem if that fails.
-func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply any) ProcessStatus {
-	if !c.IsSilent(m.Machine) { // or it costs no handshake, and its wait must not come last
-		c.asking <- struct{}{}
-		defer func() { <-c.asking }()
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
-	defer cancel()
-	status := ProcessStatus{ID: m.ID, Machine: m.Machine.Name, Admin: m.AdminAddress, Argv: []string{}}
-	var err error
-	switch status.Info, err = c.call(ctx, http.MethodGet, m.AdminAddress, path, nil, reply); {
-	case errors.Is(err, context.DeadlineExceeded):
-		status.Problem = "does not answer"
-	case errors.Is(err, syscall.ECONNREFUSED):
-		status.Problem = "not listening"
-	case err != nil:
+// describeProcess decodes an answer into reply. The status has a Problem if that fails.
+func (c *Client) describeProcess(ctx context.Context, m topology.Process, answer Answer, reply any) ProcessStatus {
+	status := ProcessStatus{ID: m.ID, Machine: m.Machine.Name, Admin: m.AdminAddress, Argv: []string{}, Info: answer.Build}
+	if err := answer.Decode(reply); err != nil {
 		status.Problem = err.Error()
 	}
 	if c.local == nil {

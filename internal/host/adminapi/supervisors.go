@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -21,11 +20,7 @@ const mostAsked = 16
 
 // Stores returns the first machines that hold replicas.
 func Stores(c *topology.Cluster) []*topology.Machine {
-	holds := map[*topology.Machine]bool{}
-	for _, m := range c.Processes() {
-		holds[m.Machine] = holds[m.Machine] || m.Kind == topology.ReplicaKind
-	}
-	found := slices.DeleteFunc(slices.Clone(c.Machines), func(m *topology.Machine) bool { return !holds[m] })
+	found := c.Stores()
 	return found[:min(len(found), mostAsked)]
 }
 
@@ -64,9 +59,6 @@ func (s Supervisor) IsNew() bool { return s.State.Revision == 0 && !s.Founding }
 // IsOld reports whether the supervisor is of a release that has no catalog.
 func (s Supervisor) IsOld() bool { return s.Build.Protocol < version.First }
 
-// withoutFile is a revision after which no file has changed.
-const withoutFile = math.MaxInt64
-
 // supervisorAt asks a supervisor of this cluster for its View, with the file if that has changed after a revision.
 func (c *Client) supervisorAt(ctx context.Context, address string, after uint64) (Supervisor, error) {
 	s, path := Supervisor{Address: address}, "/catalog"
@@ -87,6 +79,8 @@ var errOtherCluster = errors.New("answers for another cluster than this file's")
 
 // oldViewAt asks a supervisor that has yet to be upgraded, and will then found the catalog.
 func (c *Client) oldViewAt(ctx context.Context, address string) (View, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
+	defer cancel()
 	var old struct {
 		View
 		Text, ID    string
@@ -99,20 +93,19 @@ func (c *Client) oldViewAt(ctx context.Context, address string) (View, error) {
 
 type supervisorsAnswer struct {
 	Supervisor
-	machine string
-	err     error
+	err error
 }
 
 // askSupervisors yields each machine's answer as it comes.
-func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine, after uint64) iter.Seq[supervisorsAnswer] {
+func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine) iter.Seq[supervisorsAnswer] {
 	return func(yield func(supervisorsAnswer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 		defer cancel()
 		answers := make(chan supervisorsAnswer, len(machines))
 		for _, m := range machines {
 			go func() {
-				s, err := c.supervisorAt(ctx, m.AdminAddress, after)
-				answers <- supervisorsAnswer{s, m.Name, err}
+				s, err := c.supervisorAt(ctx, m.AdminAddress, 0)
+				answers <- supervisorsAnswer{s, err}
 			}()
 		}
 		for range machines {
@@ -123,15 +116,28 @@ func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machin
 	}
 }
 
-// Supervisors returns those of some machines that answer, by the machine's name. It fetches no files.
+// Supervisors returns brief views of those of some machines that answer, by the machine's name.
 func (c *Client) Supervisors(ctx context.Context, machines []*topology.Machine) map[string]Supervisor {
-	found := map[string]Supervisor{}
-	for a := range c.askSupervisors(ctx, machines, withoutFile) {
-		if a.err == nil {
-			found[a.machine] = a.Supervisor
+	found, answers := map[string]Supervisor{}, c.AskAll(ctx, askView, supervisorsOf(machines))
+	for _, m := range machines {
+		s, answer := Supervisor{Address: m.AdminAddress}, answers[m.AdminAddress]
+		err := answer.Decode(&s.View)
+		if answer.Status == http.StatusNotFound {
+			s.View, err = c.oldViewAt(ctx, s.Address)
+		}
+		if err == nil && s.State.Cluster == c.Cluster.ID {
+			found[m.Name] = s
 		}
 	}
 	return found
+}
+
+func supervisorsOf(machines []*topology.Machine) []Target {
+	targets := make([]Target, len(machines))
+	for i, m := range machines {
+		targets[i] = Target{m.Name, m.AdminAddress}
+	}
+	return targets
 }
 
 // SilentMachines names the machines whose supervisors do not answer.

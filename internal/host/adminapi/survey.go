@@ -22,7 +22,7 @@ func (c *Client) survey(ctx context.Context) (s survey) {
 	asked := map[string]bool{}
 	ask := func(machines []*topology.Machine) {
 		machines = slices.DeleteFunc(slices.Clone(machines), func(m *topology.Machine) bool { return asked[m.AdminAddress] })
-		for a := range c.askSupervisors(ctx, machines, 0) {
+		for a := range c.askSupervisors(ctx, machines) {
 			if asked[a.Address] = true; a.err == nil {
 				s.answers = append(s.answers, a.Supervisor)
 			} else if !errors.Is(s.failure, errOtherCluster) {
@@ -129,7 +129,7 @@ func (c *Client) Current(ctx context.Context) (*Client, error) {
 }
 
 // IsSilent reports whether a machine did not answer the catalog's leader, when the client was made Current.
-func (c *Client) IsSilent(m *topology.Machine) bool { return slices.Contains(c.silent, m.Name) }
+func (c *Client) IsSilent(m *topology.Machine) bool { return c.silent[m.Name] }
 
 // AsRunning is Current, or c if that fails.
 func (c *Client) AsRunning(ctx context.Context) *Client {
@@ -151,7 +151,7 @@ func sameProcesses(a, b *topology.Cluster) bool {
 
 // by returns a client that goes by another file, and knows which machines a survey found silent.
 func (c *Client) by(file *topology.Cluster, s survey) *Client {
-	other := *c
-	other.Cluster, other.silent = file, s.best().Silent
-	return &other
+	other := c.Of(c.lineage, s.best().Silent)
+	other.Cluster = file
+	return other
 }

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -36,14 +38,15 @@ type Options struct {
 // A Copy is a state of the catalog, and its file with this machine's tls section. A new directory's has no file.
 type Copy struct {
 	*catalog.State
-	Cluster *topology.Cluster
+	Cluster  *topology.Cluster
+	FileHash uint64
 	// Stale is closed when the machine has a later one.
 	Stale chan struct{}
 	next  **catalog.State // that one, from then on
 }
 
 func newCopy(state *catalog.State, file *topology.Cluster) Copy {
-	return Copy{state, file, make(chan struct{}), new(*catalog.State)}
+	return Copy{state, file, xxhash.Sum64String(state.File), make(chan struct{}), new(*catalog.State)}
 }
 
 // A Clerk is safe for concurrent use.
@@ -53,6 +56,7 @@ type Clerk struct {
 	began time.Time
 	tasks sync.WaitGroup
 	holds holds
+	files patcher
 
 	mu            sync.Mutex // never held across I/O
 	node          *catalog.Node
@@ -61,6 +65,7 @@ type Clerk struct {
 	stirred       chan struct{}     // closed and replaced when it may have become ready to propose
 	ready         bool              // as last seen
 	certificates  map[string]string // by machine, as their replies say
+	fileHashes    map[string]uint64 // likewise
 	refusals      map[string]string // likewise, why the last message was turned down
 	ownVitals     Vitals
 	charts        charts
@@ -73,7 +78,7 @@ type Clerk struct {
 
 // New returns the clerk of what a store holds.
 func New(store *Store, o Options) (*Clerk, error) {
-	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}, refusals: map[string]string{}, charts: charts{}}
+	c := &Clerk{Options: o, store: store, began: time.Now(), stirred: make(chan struct{}), certificates: map[string]string{}, fileHashes: map[string]uint64{}, refusals: map[string]string{}, charts: charts{}}
 	c.node = catalog.NewNode(store.opened, store.proven, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	c.copy = newCopy(&catalog.State{}, nil)
 	return c, c.refreshLocked()
@@ -137,7 +142,8 @@ func (c *Clerk) refreshLocked() (err error) {
 	}
 	*c.copy.next = state
 	close(c.copy.Stale)
-	switch c.copy = newCopy(state, file); {
+	c.copy = newCopy(state, file)
+	switch c.files.keep(c.copy); {
 	case file == nil:
 	case c.Whole:
 		c.node.Place(c.Machine, []string{c.Machine})
@@ -212,7 +218,7 @@ func (c *Clerk) View() adminapi.View {
 	defer c.mu.Unlock()
 	now, disk := time.Since(c.began), c.node.Disk()
 	v := adminapi.View{
-		State: *c.copy.State, Founding: c.copy.Revision == 0 && c.copy.Cluster != nil, Accepted: c.copy.Revision, Term: disk.Promised.Term,
+		State: *c.copy.State, FileHash: c.copy.FileHash, Founding: c.copy.Revision == 0 && c.copy.Cluster != nil, Accepted: c.copy.Revision, Term: disk.Promised.Term,
 		Leader: c.node.Leader(now), Leads: c.node.Leads(now), Machine: c.Machine, Standing: c.node.Standing(),
 	}
 	if disk.Accepted != nil {

@@ -120,7 +120,15 @@ func (r *reign) observe() controller.World {
 	return r.world
 }
 
-func (r *reign) kin() *adminapi.Client { return r.Client.Of(r.world.State.Lineage.ID) }
+func (r *reign) kin() *adminapi.Client {
+	var silent []string
+	for name, contact := range r.world.Contacts {
+		if contact.Down {
+			silent = append(silent, name)
+		}
+	}
+	return r.Client.Of(r.world.State.Lineage.ID, silent)
+}
 
 func (r *reign) note(change func(*catalog.Progress)) {
 	r.mu.Lock()
@@ -144,10 +152,10 @@ func (r *reign) say(step string) {
 func (r *reign) obey(ctx context.Context, orders []controller.Order) (taken bool) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
-	errs := make([]error, len(orders))
+	client, errs := r.kin(), make([]error, len(orders))
 	var ordering sync.WaitGroup
 	for i, o := range orders {
-		ordering.Go(func() { errs[i] = r.kin().Post(ctx, o.Leader.AdminAddress, "/members", o.Step, nil) })
+		ordering.Go(func() { errs[i] = client.Post(ctx, o.Leader.AdminAddress, "/members", o.Step, nil) })
 	}
 	ordering.Wait()
 	for i, o := range orders {
@@ -173,9 +181,10 @@ func (r *reign) ask(ctx context.Context, d controller.Decision) {
 			}
 		})
 	}
+	client := r.kin()
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(d.AskGroups))) {
 		asking.Go(func() {
-			_, report, _ := r.kin().Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader
+			_, report, _ := client.Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader
 			mu.Lock()
 			defer mu.Unlock()
 			r.world.Groups[name] = report

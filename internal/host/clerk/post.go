@@ -18,13 +18,15 @@ const messageTimeout = 3 * time.Second
 type envelope struct {
 	catalog.Message
 	Cluster string `json:"cluster"`
-	Epoch   uint64 `json:"epoch"`   // of the sender's lineage
-	Address string `json:"address"` // the sender's
+	Epoch   uint64 `json:"epoch"`          // of the sender's lineage
+	Address string `json:"address"`        // the sender's
+	File    *patch `json:"file,omitempty"` // in place of that of Committed
 }
 
 type receipt struct {
 	catalog.Reply
 	Certificate string `json:"certificate,omitempty"`
+	FileHash    uint64 `json:"file_hash"`
 	Vitals      Vitals `json:"vitals,omitzero"`
 }
 
@@ -40,7 +42,7 @@ func (c *Clerk) addressesOf(file *topology.Cluster, name string) (addresses []st
 
 // exchange sends one message, and gives the node its outcome.
 func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
-	answer, err := c.send(ctx, from, envelope{m, from.State.Cluster, from.Lineage.Epoch, c.Address})
+	answer, err := c.send(ctx, from, envelope{m, from.State.Cluster, from.Lineage.Epoch, c.Address, nil})
 	c.do(func(now time.Duration) {
 		if delete(c.refusals, m.To); adminapi.StatusOf(err) == http.StatusConflict || err != nil && m.To == m.From {
 			c.refusals[m.To] = adminapi.ReasonOf(err).Error()
@@ -50,7 +52,7 @@ func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
 			return
 		}
 		if c.node.Hear(now, m, &answer.Reply); !answer.Stranger {
-			c.certificates[m.To], c.charts[m.To] = answer.Certificate, answer.Vitals
+			c.certificates[m.To], c.charts[m.To], c.fileHashes[m.To] = answer.Certificate, answer.Vitals, answer.FileHash
 		}
 	})
 }
@@ -58,6 +60,12 @@ func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
 func (c *Clerk) send(ctx context.Context, from Copy, e envelope) (answer receipt, err error) {
 	if e.To == e.From {
 		return c.receive(e)
+	}
+	if e.Committed == from.State { // or this build cannot read it
+		c.mu.Lock()
+		has, bare := c.fileHashes[e.To], *e.Committed
+		c.mu.Unlock()
+		bare.File, e.Committed, e.File = "", &bare, new(c.files.between(has, from))
 	}
 	for _, address := range c.addressesOf(from.Cluster, e.To) {
 		sending, cancel := context.WithTimeout(ctx, messageTimeout)
@@ -77,6 +85,12 @@ func (c *Clerk) serveMessage(r *http.Request) (any, error) {
 	if e.Cluster != c.Own.ID {
 		return nil, fmt.Errorf("this is a machine of the cluster with id %s", c.Own.ID)
 	}
+	if e.File != nil && e.Committed != nil {
+		var fits bool
+		if e.Committed.File, fits = e.File.apply(c.Copy().File); !fits {
+			e.Committed = nil // the answer has it sent again
+		}
+	}
 	return c.receive(e)
 }
 
@@ -90,6 +104,6 @@ func (c *Clerk) receive(e envelope) (answer receipt, err error) {
 	if answer.Stranger && e.Revision > 0 {
 		c.Claimed(e.Address, catalog.Lineage{ID: e.Lineage, Epoch: e.Epoch})
 	}
-	answer.Certificate = c.Client.Trust.Name()
+	answer.Certificate, answer.FileHash = c.Client.Trust.Name(), c.Copy().FileHash
 	return answer, c.Save()
 }
