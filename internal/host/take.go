@@ -69,7 +69,7 @@ func (l *Local) take(ctx context.Context, to clerk.Copy) error {
 	l.misplaced, l.taken = "", to.State
 	due := to.Operation.Restarting
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(p topology.Process) bool {
-		return p.ID != due.ID || p.Machine.Name != due.Machine || !to.Operation.Running() || l.workers[p.ID] == nil || l.workers[p.ID].revision >= due.Revision
+		return p.Machine.Name != due.Machines[p.ID] || !to.Operation.Running() || l.workers[p.ID] == nil || l.workers[p.ID].revision >= due.Revision
 	}))
 	return nil
 }

@@ -103,11 +103,10 @@ type Operation struct {
 // Running reports whether there is an operation, and it has not ended.
 func (o Operation) Running() bool { return o.ID != "" && !o.Ended }
 
-// Restarting has a supervisor restart a process that began before a revision.
+// Restarting has supervisors restart some processes, if those began before a revision.
 type Restarting struct {
-	ID       string `json:"id"`
-	Machine  string `json:"machine"`
-	Revision uint64 `json:"revision"`
+	Machines map[string]string `json:"machines"` // by the process's ID
+	Revision uint64            `json:"revision"`
 }
 
 // A Request is what a command asks of the catalog's leader. To repeat one does no harm.

@@ -153,7 +153,7 @@ func (r *round) operate() {
 		if r.move(false); r.Next == nil && r.restart() { // it may be waiting for a replica that healing replaces
 			r.end("")
 		}
-	case r.move(op.Restarting.ID == "") && r.restart() && r.File.Restriping() == nil && r.tidy():
+	case r.move(op.Restarting.Revision == 0) && r.restart() && r.File.Restriping() == nil && r.tidy():
 		r.end("")
 		r.dropDeparting()
 	}

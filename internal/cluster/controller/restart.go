@@ -2,7 +2,9 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
@@ -18,23 +20,19 @@ const (
 	ReconnectTime = 1500 * time.Millisecond
 	// comebackTime is for a process to stop, start and answer. It may then take any time to load its data.
 	comebackTime = 15 * time.Second
+	// One wave restarts a replica in at most one of so many groups.
+	groupsPerRestart = 8
 )
 
-// restart restarts the processes that are due one at a time, and reports whether none is left.
+// restart restarts the processes that are due, and reports whether none is left.
 // It goes from bulk to critical, so that a bad build shows where it costs least.
 func (r *round) restart() (done bool) {
-	if !r.isBack(r.State.Operation.Restarting) {
-		return false
+	back, last := true, r.State.Operation.Restarting
+	for _, id := range slices.Sorted(maps.Keys(last.Machines)) {
+		back = r.isBack(id, last) && back
 	}
-	for _, group := range slices.SortedStableFunc(slices.Values(r.File.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) }) {
-		due := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica *topology.Replica) bool {
-			process, untouched := r.untouched(replica.Process())
-			return !untouched || !r.isDue(process)
-		})
-		if len(due) > 0 {
-			r.restartReplica(group, due)
-			return false
-		}
+	if !back || !r.restartReplicas() {
+		return false
 	}
 	routers := slices.SortedStableFunc(slices.Values(r.File.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
 	// One that does not answer may be listening at the ports of an older file, or waiting for one that another has yet to give up. So it goes last.
@@ -60,40 +58,66 @@ func (r *round) isDue(p Process) bool {
 	return p.Up && (p.OldSettings || op.Kind == catalog.Restart && (op.All || p.OldProgram))
 }
 
-// isBack reports whether the process that was restarted last works again. It calls the operation off if that one stays down.
-func (r *round) isBack(last catalog.Restarting) bool {
-	if last.ID == "" {
-		return true
-	}
-	r.AskMachines = append(r.AskMachines, last.Machine)
-	report := r.Machines[last.Machine]
-	process, replica := report.Processes[last.ID], r.File.ReplicaOn(last.ID, last.Machine)
+// isBack reports whether a process of the last wave works again. It calls the operation off if that stays down.
+func (r *round) isBack(id string, last catalog.Restarting) bool {
+	machine := last.Machines[id]
+	r.AskMachines = append(r.AskMachines, machine)
+	report := r.Machines[machine]
+	process, replica := report.Processes[id], r.File.ReplicaOn(id, machine)
 	switch up := process.Up && process.Started >= last.Revision; {
 	case !up && report.Revision >= last.Revision && r.Age > comebackTime:
-		r.end(fmt.Sprintf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s", last.ID, last.Machine))
+		r.end(fmt.Sprintf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s", id, machine))
 	case !up:
-		r.wait("%s is restarting", last.ID)
+		r.wait("%s is restarting", id)
 	case replica == nil:
 		return true
 	default:
 		group, _ := r.group(replica.Shard.Name)
-		askedSince := r.held(condition{"restarted", fmt.Sprint(last.Revision)}) // or the group may have answered before the old process ended
+		askedSince := r.held(condition{"restarted", fmt.Sprint(id, " ", last.Revision)}) // or the group may have answered before the old process ended
 		if askedSince && (process.Current && group.Health[replica.RaftID] == roster.Well || group.Settled && group.Member(replica.RaftID).Role != roster.Voter) {
 			return true
 		}
-		r.wait("%s is catching up", last.ID)
+		r.wait("%s is catching up", id)
 	}
 	return false
 }
 
-// restartReplica leaves the leader to the end, so that leadership moves once.
-func (r *round) restartReplica(group *topology.Shard, due []*topology.Replica) {
+// restartReplicas orders a wave, unless none is due. That has one replica from each of some groups of one class, and grows from one by doubling.
+// So the number of waves, each of which is a revision for every machine, does not grow with the cluster.
+func (r *round) restartReplicas() (done bool) {
+	room := max(1, min(2*len(r.State.Operation.Restarting.Machines), len(r.File.Shards)/groupsPerRestart))
+	var groups []*topology.Shard
+	var wave []topology.Process
+	for _, group := range slices.SortedStableFunc(slices.Values(r.File.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) }) {
+		if len(groups) == room || len(groups) > 0 && group.Class != groups[0].Class {
+			break
+		}
+		due := slices.DeleteFunc(slices.Clone(group.Replicas), func(replica *topology.Replica) bool {
+			process, untouched := r.untouched(replica.Process())
+			return !untouched || !r.isDue(process)
+		})
+		if len(due) == 0 {
+			continue
+		}
+		groups = append(groups, group)
+		if next := r.spareReplica(group, due); next != nil {
+			wave = append(wave, next.Process())
+		}
+	}
+	if len(wave) > 0 && !slices.ContainsFunc(groups, func(g *topology.Shard) bool { _, fresh := r.Groups[g.Name]; return !fresh }) {
+		r.order(wave...)
+	}
+	return len(groups) == 0
+}
+
+// spareReplica returns the one that may restart now, or nil. It leaves the leader to the end, so that leadership moves once.
+func (r *round) spareReplica(group *topology.Shard, due []*topology.Replica) *topology.Replica {
 	report, fresh := r.group(group.Name)
 	if slices.Contains(r.State.Moving, group.Name) {
 		r.wait("a replica of %s is moving", group.Name)
-		return
+		return nil
 	} else if !fresh {
-		return
+		return nil
 	}
 	next := slices.MinFunc(due, func(a, b *topology.Replica) int {
 		return count(a.RaftID == report.Leader) - count(b.RaftID == report.Leader)
@@ -112,22 +136,28 @@ func (r *round) restartReplica(group *topology.Shard, due []*topology.Replica) {
 	}
 	if 2*well <= len(voters) && len(voters) != 1 { // a lone voter has no way but a pause
 		r.block("%s cannot restart safely: %s", next.ID, trouble)
-		return
+		return nil
 	}
-	r.order(next.Process())
+	return next
 }
 
 func (r *round) restartRouter(router *topology.Router) {
-	last := r.State.Operation.Restarting
-	if previous := r.File.Router(last.ID); previous != nil && previous.Lane == router.Lane && r.Machines[last.Machine].Processes[last.ID].Age < ReconnectTime {
-		r.wait("clients are finding %s again", last.ID)
-		return
+	for id, machine := range r.State.Operation.Restarting.Machines {
+		if previous := r.File.Router(id); previous != nil && previous.Lane == router.Lane && r.Machines[machine].Processes[id].Age < ReconnectTime {
+			r.wait("clients are finding %s again", id)
+			return
+		}
 	}
 	r.order(router.Process())
 }
 
-func (r *round) order(p topology.Process) {
+func (r *round) order(wave ...topology.Process) {
 	next := r.edit()
-	next.Operation.Restarting = catalog.Restarting{ID: p.ID, Machine: p.Machine.Name, Revision: next.Revision}
-	r.Step = fmt.Sprintf("restarting %s on %s", p.ID, p.Machine.Name)
+	next.Operation.Restarting = catalog.Restarting{Machines: map[string]string{}, Revision: next.Revision}
+	var names []string
+	for _, p := range wave {
+		next.Operation.Restarting.Machines[p.ID] = p.Machine.Name
+		names = append(names, p.ID+" on "+p.Machine.Name)
+	}
+	r.Step = "restarting " + strings.Join(names, ", ")
 }

@@ -211,6 +211,30 @@ func TestARestartRestsOnNoReportFromBeforeTheLast(t *testing.T) {
 	})
 }
 
+func TestManyGroupsRestartInWaves(t *testing.T) {
+	w := newWorld(t, 1, layout(12, "[leases, {name: events, stripes: 32}]"))
+	w.run(10 * time.Second)
+	w.slowestAnswer = loadTime / 2
+	waves, began := map[uint64]int{}, w.now
+	w.onCommit = func(*machine) {
+		waves[w.latest.Operation.Restarting.Revision] = len(w.latest.Operation.Restarting.Machines)
+	}
+	observer := w.leader()
+	if !w.request(catalog.Request{Operation: w.operation(catalog.Restart)}) {
+		t.Fatal("it was refused")
+	}
+	w.keepMajoritiesUntil(90*time.Second, observer)
+	processes := w.file().Processes()
+	if first := waves[w.latest.Operation.Begun+1]; first != 1 || len(waves) > len(processes)/2 {
+		t.Errorf("%d processes took %d waves, and the first had %d", len(processes), len(waves), first)
+	}
+	for _, p := range processes {
+		if w.machine(p.Machine.Name).processes[p.ID].began < began {
+			t.Errorf("%s was left out", p.ID)
+		}
+	}
+}
+
 func (w *world) keepMajoritiesUntil(end time.Duration, observer *machine) {
 	w.t.Helper()
 	for ; w.now < end; w.run(loadTime / 10) {

@@ -238,7 +238,7 @@ func (m *machine) runProcesses(state *catalog.State) {
 		old, due := m.processes[p.ID], state.Operation.Restarting
 		if old == nil || old.member != p.Member {
 			old = &process{member: p.Member, revision: state.Revision, began: m.now}
-		} else if due.ID == p.ID && due.Machine == m.name && old.revision < due.Revision && !old.stopping {
+		} else if due.Machines[p.ID] == m.name && old.revision < due.Revision && !old.stopping {
 			old.stopping = true
 			m.after(m.upTo(m.slowestAnswer/2+1), func() { *old = process{member: p.Member, revision: state.Revision, began: m.now} })
 		}
