@@ -10,7 +10,7 @@ import (
 func restartCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:    "restart",
-		Short:  "Restart, one at a time, the processes whose program has been replaced",
+		Short:  "Restart, in turn, the processes whose program has been replaced",
 		PreRun: outliveTerminal,
 		Args:   cobra.NoArgs,
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/host/clerk"
 	"example.com/keyspace.git/internal/host/share"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -29,6 +30,7 @@ func (l *Local) takeVitals(ctx context.Context) {
 		v := clerk.Vitals{UsedBytes: map[string]int64{}}
 		v.Ailing = map[string]string{}
 		v.Size, _ = share.Measure(now.site.dir.path("data")) // none, if the machine does not say
+		v.FreeBytes, _ = disk.OS().Free(now.site.dir.path("data"))
 		for _, r := range now.site.ownReplicas() {
 			used, ailment := l.examine(ctx, r)
 			if w := now.workers[r.ID]; ailment != "" && (w == nil || time.Since(w.began) > listenAfter) {

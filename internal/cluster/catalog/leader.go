@@ -105,7 +105,7 @@ func (n *Node) Poll(now time.Duration) (due []Message) {
 			p = &peer{heard: now}
 			c.peers[name] = p
 		}
-		if busy = busy || p.inFlight || p.told != latest; p.inFlight || p.told == latest && now-p.sent < beat(votes) {
+		if busy = busy || p.inFlight || p.told != latest; p.inFlight || p.told == latest && now-p.sent < n.beat(votes) {
 			continue
 		}
 		p.told, p.sent, p.inFlight = latest, now, true
@@ -124,11 +124,12 @@ func (n *Node) Poll(now time.Duration) (due []Message) {
 	return due
 }
 
-func beat(votes bool) time.Duration {
+// beat is shorter for the machines without a seat while they are few. A silence counts only from the first message that is missed.
+func (n *Node) beat(votes bool) time.Duration {
 	if votes {
 		return voterBeat
 	}
-	return otherBeat
+	return min(max(voterBeat, time.Duration(len(n.machines))*otherBeat/100), otherBeat)
 }
 
 func (n *Node) raise(above Ballot) {

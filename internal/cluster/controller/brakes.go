@@ -24,6 +24,7 @@ func (h *healer) examine() {
 			h.sound[name] = true
 			h.steady[name] = h.lasted(condition{"sound", name}) >= h.wait/2<<min(record.Failures[name], mostDoublings)
 		case !h.isExpected(m):
+		case h.Refusals[name] != "" && loads(h.File)[name].replicas == 0: // its disk is full, which its routers do not need
 		case h.Contacts[name].Silence >= h.wait/2:
 			h.silent = append(h.silent, name)
 		case h.answers(name) && record.Failures[name] == 0: // or it may be healing's own second try at a bad disk

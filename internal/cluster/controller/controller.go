@@ -26,6 +26,7 @@ type World struct {
 	Age   time.Duration     // how long this leader has had the revision
 
 	Contacts     map[string]catalog.Contact
+	Refusals     map[string]string            // of machines that count as Down, though their supervisors answer
 	Certificates map[string]string            // the common name that each machine presents
 	Machines     map[string]Report            // the last of each that has been asked
 	Groups       map[string]roster.Report     // of those that the last decision asked for. One with no leader has the zero Report
@@ -36,7 +37,7 @@ type World struct {
 	Memory  Memory                  // what the last decision Noted
 	Vitals  map[string]Vitals       // the last of each machine
 	Routers map[string]RouterReport // by admin address, of some that the last decision asked for
-	// CheckRoom refuses a target that gives a machine more than it has the memory for.
+	// CheckRoom refuses a target that gives a machine more than it has the memory or the disk for.
 	CheckRoom func(from, target *topology.Cluster, machine string) error
 }
 
@@ -167,6 +168,8 @@ func (r *round) allHaveFile() (all bool) {
 		if r.Machines[m.Name].Revision < r.State.FileRevision && !away {
 			r.AskMachines, all = append(r.AskMachines, m.Name), false
 			r.wait("%s is taking the change", m.Name)
+		} else if r.Machines[m.Name].Silent && r.answers(m.Name) {
+			r.AskMachines = append(r.AskMachines, m.Name) // so that a long operation does not leave it out
 		}
 	}
 	return all

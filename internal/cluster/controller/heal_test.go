@@ -185,6 +185,15 @@ func TestTwoDeathsAtOncePauseASmallClusterUntilOneIsDrained(t *testing.T) {
 	w.expectWhole()
 }
 
+func TestAFullDiskUnderRoutersPausesNothing(t *testing.T) {
+	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(5, "[default]")+"  - {name: edge, zone: z0, runs: routers}\n")
+	w.run(healAfter)
+	w.machine("edge").refuses = true
+	w.homeOf("default-1").kill()
+	w.run(healed)
+	w.expectWhole()
+}
+
 func TestAFlappingMachine(t *testing.T) {
 	flap := func(m *machine, down, up time.Duration, times int) {
 		for range times {

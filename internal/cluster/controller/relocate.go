@@ -13,7 +13,7 @@ import (
 // These bound the work of one decision. Each try builds the whole file.
 const (
 	movesPerRevision = 16
-	mostTries        = 8 // of machines that turn out to lack the memory
+	mostTries        = 8 // of machines that turn out to lack the room
 )
 
 // displace takes a process off the machine on which it has failed, and remembers that as its home.
@@ -46,7 +46,7 @@ func (h *healer) sendHome(id string) {
 	delete(h.record().Homes, id)
 }
 
-// relocate places a process on the best of the sound machines that fit, and have the memory.
+// relocate places a process on the best of the sound machines that fit, and have the room.
 func (h *healer) relocate(id string, pins topology.Pins, fits func(machine string) bool, why string) error {
 	from, replica := h.File.WantedOn(id), h.File.Replica(id)
 	unfit := slices.DeleteFunc(h.File.MachineNames(), func(name string) bool {

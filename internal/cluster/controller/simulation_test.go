@@ -213,7 +213,9 @@ func TestARestartRestsOnNoReportFromBeforeTheLast(t *testing.T) {
 
 func TestManyGroupsRestartInWaves(t *testing.T) {
 	w := newWorld(t, 1, layout(12, "[leases, {name: events, stripes: 32}]"))
-	w.run(10 * time.Second)
+	for w.run(10 * time.Second); slices.ContainsFunc(w.machines, func(m *machine) bool { return m.disk.Committed.Revision == 0 }); {
+		w.run(time.Second)
+	}
 	w.slowestAnswer = loadTime / 2
 	waves, began := map[uint64]int{}, w.now
 	w.onCommit = func(*machine) {
@@ -223,7 +225,7 @@ func TestManyGroupsRestartInWaves(t *testing.T) {
 	if !w.request(catalog.Request{Operation: w.operation(catalog.Restart)}) {
 		t.Fatal("it was refused")
 	}
-	w.keepMajoritiesUntil(90*time.Second, observer)
+	w.keepMajoritiesUntil(w.now+80*time.Second, observer)
 	processes := w.file().Processes()
 	if first := waves[w.latest.Operation.Begun+1]; first != 1 || len(waves) > len(processes)/2 {
 		t.Errorf("%d processes took %d waves, and the first had %d", len(processes), len(waves), first)

@@ -53,6 +53,7 @@ type machine struct {
 
 	badDisk, full bool // its replicas store nothing; it has no memory to spare
 	hasClients    bool
+	refuses       bool // the catalog's messages, as it cannot save them
 	processes     map[string]*process
 	view          controller.World
 	since         time.Duration
@@ -224,7 +225,7 @@ func (m *machine) send(node *catalog.Node, message catalog.Message) {
 	}
 	m.after(3*time.Second, func() { hear(nil) })
 	m.after(m.delay(), func() {
-		if to := m.machine(message.To); m.reaches(to) && !m.chance(m.loss) {
+		if to := m.machine(message.To); m.reaches(to) && !to.refuses && !m.chance(m.loss) {
 			reply := to.node.Answer(m.now, message)
 			to.settle()
 			m.after(m.delay(), func() { hear(&reply) })
@@ -267,6 +268,12 @@ func (m *machine) control() {
 	}
 	v.Age, v.Contacts = m.now-m.since, node.Contacts(m.now)
 	v.Now, v.Vitals, v.CheckRoom = m.clock(), m.vitals(), m.checkRoom
+	v.Refusals = map[string]string{}
+	for _, other := range m.machines {
+		if other.refuses {
+			v.Refusals[other.name] = "no space left on device"
+		}
+	}
 	d := controller.Decide(*v)
 	if v.Memory = d.Noted; d.Next != nil {
 		node.Propose(d.Next)

@@ -24,7 +24,7 @@ type RestartOptions struct {
 	Together bool // restart at once all that speak only loneProtocol
 }
 
-// Restart restarts, one at a time, every process whose program file or settings
+// Restart restarts, in turn, every process whose program file or settings
 // have changed since it started, or all of them. It stops at the first that does not come back.
 func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out io.Writer) error {
 	s := newSession(client, out)

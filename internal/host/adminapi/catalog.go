@@ -16,7 +16,9 @@ import (
 const (
 	// busyTimeout covers a command that was just killed, and whose Hold has yet to lapse.
 	busyTimeout = 3 * time.Second
-	retryEvery  = 50 * time.Millisecond
+	// votersTimeout is for most voters to answer at all. Without them there is no election to wait out.
+	votersTimeout = 3 * time.Second
+	retryEvery    = 50 * time.Millisecond
 )
 
 // A Catalog is a command's way to the catalog's leader, whichever that is. It is safe for concurrent use.
@@ -41,6 +43,7 @@ func (c *Catalog) Leader(ctx context.Context) (Supervisor, error) {
 		}
 	}
 	for began := time.Now(); ; {
+		c.client.hung.Clear() // a leader may only be slow
 		s := c.client.survey(ctx)
 		err := s.trouble()
 		switch {
@@ -49,7 +52,7 @@ func (c *Catalog) Leader(ctx context.Context) (Supervisor, error) {
 			return s.best(), nil
 		case !pause.For(ctx, retryEvery):
 			return Supervisor{}, context.Cause(ctx)
-		case time.Since(began) > leaderTimeout || errors.Is(err, ErrOldSupervisors) || last == nil && len(s.answers) == 0:
+		case time.Since(began) > leaderTimeout || errors.Is(err, ErrOldSupervisors) || last == nil && (len(s.answers) == 0 || s.lacksVoters() && time.Since(began) > votersTimeout):
 			return Supervisor{}, err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -37,6 +38,7 @@ type Client struct {
 	http       *http.Client
 	downAfter  time.Duration // how long Describe waits for a process
 	asking     chan struct{} // a slot for each process that it is waiting for
+	hung       *sync.Map     // the addresses of the supervisors that the last survey waited for in vain
 	lineage    uint64
 	silent     map[string]bool // the machines that do not answer the catalog's leader
 }
@@ -86,7 +88,7 @@ func NewClient(cluster *topology.Cluster, store *trust.Store, local Local) *Clie
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
 	return &Client{
 		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
-		downAfter: statusTimeout, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
+		downAfter: statusTimeout, hung: &sync.Map{}, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
 	}
 }
 

@@ -99,14 +99,11 @@ type supervisorsAnswer struct {
 // askSupervisors yields each machine's answer as it comes.
 func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine) iter.Seq[supervisorsAnswer] {
 	return func(yield func(supervisorsAnswer) bool) {
-		ctx, cancel := context.WithTimeout(ctx, c.downAfter)
+		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		answers := make(chan supervisorsAnswer, len(machines))
 		for _, m := range machines {
-			go func() {
-				s, err := c.supervisorAt(ctx, m.AdminAddress, 0)
-				answers <- supervisorsAnswer{s, err}
-			}()
+			go func() { answers <- c.askSupervisor(ctx, m.AdminAddress) }()
 		}
 		for range machines {
 			if !yield(<-answers) {
@@ -114,6 +111,23 @@ func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machin
 			}
 		}
 	}
+}
+
+// askSupervisor waits less for one that has hung before, since a command may make a dozen surveys.
+func (c *Client) askSupervisor(ctx context.Context, address string) supervisorsAnswer {
+	timeout := c.downAfter
+	if _, hung := c.hung.Load(address); hung {
+		timeout = min(timeout, statusTimeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s, err := c.supervisorAt(ctx, address, 0)
+	if errors.Is(err, context.DeadlineExceeded) {
+		c.hung.Store(address, nil)
+	} else if err == nil {
+		c.hung.Delete(address)
+	}
+	return supervisorsAnswer{s, err}
 }
 
 // Supervisors returns brief views of those of some machines that answer, by the machine's name.

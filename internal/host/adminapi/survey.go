@@ -73,6 +73,17 @@ func (s survey) followers() (n int) {
 	return n
 }
 
+// lacksVoters reports whether most voters of a catalog that has been founded gave no answer.
+func (s survey) lacksVoters() bool {
+	state, answered := s.best().State, 0
+	for _, a := range s.answers {
+		if _, votes := state.Voter(a.Machine); votes {
+			answered++
+		}
+	}
+	return state.Revision > 0 && 2*answered <= len(state.Voters)
+}
+
 // ErrOldSupervisors says that an upgrade has yet to found the catalog.
 var ErrOldSupervisors = errors.New("the cluster has no catalog until every supervisor runs this release: restart `keyspace host` on one machine at a time")
 

@@ -102,7 +102,7 @@ func (c *Clerk) Serve(routes *http.ServeMux) {
 	routes.Handle("GET /catalog/router", adminserver.Answer(c.serveProbe))
 	routes.HandleFunc("POST /catalog/hold", c.serveHold)
 	routes.Handle("POST /catalog/vouch", adminserver.Answer(func(*http.Request) (any, error) { return nil, c.Vouch() }))
-	routes.Handle("POST /catalog/recover", adminserver.Answer(func(*http.Request) (any, error) { return nil, c.Recover() }))
+	routes.Handle("POST /catalog/recover", adminserver.Answer(c.serveRecover))
 }
 
 // do calls the node, and then does what that has made due.
@@ -195,6 +195,16 @@ func (c *Clerk) StandBack(d time.Duration) {
 func (c *Clerk) Vouch() error {
 	c.do(func(time.Duration) { c.node.Vouch() })
 	return c.Save()
+}
+
+// serveRecover waits out a leader that has only just gone.
+func (c *Clerk) serveRecover(r *http.Request) (any, error) {
+	for began := time.Now(); c.View().Leader != "" && time.Since(began) < 2*catalog.LeaderLife; {
+		if !pause.For(r.Context(), tick) {
+			return nil, r.Context().Err()
+		}
+	}
+	return nil, c.Recover()
 }
 
 // Recover rebuilds the catalog from this machine's copy.

@@ -18,6 +18,7 @@ import (
 const (
 	// A decision that changes nothing is followed by a pause, which grows from the shortest to the longest.
 	shortestPause = 5 * time.Millisecond
+	busyPause     = 100 * time.Millisecond // the longest while something is due, in a small cluster
 	longestPause  = 500 * time.Millisecond
 
 	reportTimeout = 8 * time.Second        // a supervisor may have to stop processes first
@@ -80,6 +81,8 @@ func (r *reign) run(ctx context.Context) {
 			rest = shortestPause
 		} else if d.Idle() {
 			rest = longestPause
+		} else if !d.Blocked {
+			rest = min(rest, busyPause+time.Duration(len(latest.Cluster.Machines))*time.Millisecond)
 		}
 		select {
 		case <-time.After(rest):
@@ -111,6 +114,7 @@ func (r *reign) observe() controller.World {
 	r.mu.Lock()
 	r.world.Contacts, r.world.Certificates = r.node.Contacts(time.Since(r.began)), maps.Clone(r.certificates)
 	charts := maps.Clone(r.charts)
+	r.world.Refusals = maps.Clone(r.refusals)
 	r.mu.Unlock()
 	r.world.Now, r.world.CheckRoom, r.world.Vitals = time.Now(), charts.checkRoom, map[string]controller.Vitals{}
 	for machine, v := range charts {

@@ -13,6 +13,7 @@ import (
 type Vitals struct {
 	controller.Vitals
 	Size      share.Size       `json:"size,omitzero"`
+	FreeBytes int64            `json:"free_bytes,omitempty"` // on its disk
 	UsedBytes map[string]int64 `json:"used_bytes,omitempty"` // by group
 }
 
@@ -43,6 +44,11 @@ func (all charts) checkRoom(from, target *topology.Cluster, machine string) erro
 	}
 	if from, err = from.Arrived(); err != nil {
 		return err
+	}
+	if own := all[machine]; own.Size != (share.Size{}) {
+		if err := share.CheckDisk(target, machine, used, own.UsedBytes, own.FreeBytes); err != nil {
+			return err
+		}
 	}
 	return sizes.CheckRoom(from, target, machine, used)
 }

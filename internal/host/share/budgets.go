@@ -91,4 +91,21 @@ func (sizes Sizes) CheckRoom(before, after *topology.Cluster, machine string, us
 	return sizes.CheckFit(after, after.Machine(machine))
 }
 
+// CheckDisk refuses a file if a machine's free space is too little for all that its replicas have yet to copy. used has each group's bytes, and held those on the machine.
+func CheckDisk(c *topology.Cluster, machine string, used, held map[string]int64, freeBytes int64) error {
+	var needed float64
+	for _, p := range c.ProcessesAt(c.Machine(machine).Host) {
+		if p.Shard != nil && p.Machine.Name == machine && held[p.Shard.Name] == 0 {
+			needed += float64(used[p.Shard.Name]) * diskPerByte
+			if _, runs := held[p.Shard.Name]; !runs {
+				needed += leastBudget
+			}
+		}
+	}
+	if needed > float64(freeBytes) {
+		return fmt.Errorf("%s has %s free on its disk, and would need %s", machine, humanize.IBytes(uint64(freeBytes)), humanize.IBytes(uint64(needed)))
+	}
+	return nil
+}
+
 func (sizes Sizes) of(m *topology.Machine) Size { return cmp.Or(sizes[m.Name], sizes[""]) }

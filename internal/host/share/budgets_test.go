@@ -60,3 +60,25 @@ func TestAMachineTakesAReplicaOnlyIfItsGroupsKeepWhatTheyHold(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskMustHaveRoomForWhatIsStillToCopy(t *testing.T) {
+	c, err := topology.Parse([]byte("shards: [pods]\nmachines: [a, b, c]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	used := map[string]int64{"pods": 1 << 30, "default": 1 << 30}
+	for _, test := range []struct {
+		held map[string]int64
+		free int64
+		fits bool
+	}{
+		{used, 0, true},
+		{map[string]int64{"default": 1 << 30}, 2 << 30, false},
+		{map[string]int64{"default": 1 << 30}, 3 << 30, true},
+		{map[string]int64{"default": 0}, 3 << 30, false},
+	} {
+		if err := CheckDisk(c, "a", used, test.held, test.free); (err == nil) != test.fits {
+			t.Errorf("%+v: %v", test, err)
+		}
+	}
+}
