@@ -36,8 +36,15 @@ for i in "${!cores[@]}"; do
 	taskset -c "${cores[i]}" "$STORE" host --config "$dir/cluster.yaml" --machine "m$i" --dir "$dir/m$i" --init >"$dir/m$i.log" 2>&1 &
 	hosts+=($!)
 done
-status() { "$STORE" status --config "$dir/cluster.yaml" --json >"$dir/status.json" 2>/dev/null && jq -e 'all(.shards[]; .healthy)' "$dir/status.json" >/dev/null; }
-until status; do sleep 1; done
+admin=(--cert "$dir/certs/admin-operator.crt" --key "$dir/certs/admin-operator.key")
+status() { "$STORE" status --config "$dir/cluster.yaml" "${admin[@]}" --json >"$dir/status.json" 2>/dev/null && jq -e 'all(.shards[]; .healthy)' "$dir/status.json" >/dev/null; }
+await_health() {
+	for _ in {1..30}; do status && return || sleep 1; done
+	tail -n 3 "$dir"/m[01].log >&2
+	"$STORE" status --config "$dir/cluster.yaml" "${admin[@]}" | tail -n 5 >&2
+	exit 1
+}
+await_health
 sleep 5 # for leaders to spread
 
 # usage prints a line for each process: its part, its ticks of CPU and its private KiB.
@@ -69,11 +76,11 @@ measure() { # NAME
 	wait $!
 }
 
-until status; do sleep 1; done
+await_health
 measure idle
 for rate in "${@:3}"; do
 	rm -f "$dir/drill.log"
-	taskset -c "$LOAD_CORES" "$KEYSPACE" drill $DRILL_FLAGS --cluster "$dir/cluster.yaml" --scenario events-and-leases --nodes 100 --apiservers 0 --event-rate "$rate" --keep \
+	taskset -c "$LOAD_CORES" "$KEYSPACE" drill $DRILL_FLAGS --cacert "$dir/certs/ca.crt" "${admin[@]}" --cluster "$dir/cluster.yaml" --scenario events-and-leases --nodes 100 --apiservers 0 --event-rate "$rate" --keep \
 		--duration $((SECONDS_EACH + 2))s --json "$dir/report.json" >"$dir/drill.log" 2>&1 &
 	drill=$!
 	until grep -qs " 3s " "$dir/drill.log" || ! kill -0 $drill; do sleep 0.2; done
