@@ -49,7 +49,8 @@ func (l *learner) count(writes, bytes int) {
 // loop has the leader add a dictionary whenever a new one would pack the shard's writes better.
 func (l *learner) loop() {
 	var lookedAt, dueAt time.Duration
-	var highestRate float64 // of writes; halved whenever a full sample is learned from
+	var highestRate float64                         // of writes; halved whenever a full sample is learned from
+	crowd := max(l.self.Shard.StripesPerMachine, 1) // they share what one learner may take
 	for l.await(time.After(learnLookEvery)) {
 		select {
 		case <-l.wake:
@@ -65,8 +66,8 @@ func (l *learner) loop() {
 			l.learn(quickSampleBytes)
 			dueAt = min(dueAt, l.now()+time.Second)
 		case now >= dueAt:
-			l.learn(mostSampleBytes)
-			dueAt, highestRate = l.now()+min(learnDuty*(l.now()-now), longestLearnPause), max(rate, highestRate/2)
+			l.learn(max(int(mostSampleBytes/crowd), quickSampleBytes))
+			dueAt, highestRate = l.now()+min(time.Duration(learnDuty*crowd)*(l.now()-now), longestLearnPause), max(rate, highestRate/2)
 		}
 	}
 }

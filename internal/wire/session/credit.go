@@ -30,7 +30,7 @@ type credit struct {
 	demandAt time.Duration
 }
 
-func newCredit() credit { return credit{grant: admission.FirstGrant} }
+func newCredit(stripes int) credit { return credit{grant: admission.FirstGrant.Part(max(stripes, 1))} }
 
 // room reports whether any write may be sent, and whether one of a reserved level may.
 func (c *credit) room(outstanding int, now time.Duration) (ordinary, reserved bool) {

@@ -214,7 +214,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 	if w.leader == nil || (leader.Conn == w.conn && leader.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
+	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit(w.options.Stripes)
 	w.mark, w.recalls = mark{heardAt: now}, nil // an earlier leader may have answered reads until now
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// Dialing costs more than a few seconds of beacons do.
-	focusAfter = 3 * time.Second
+	// Dialing costs more than many seconds of beacons do, and an overloaded leader gives cause for doubt again and again.
+	focusAfter, refocusAfter = 3 * time.Second, 30 * time.Second
 	// Even an idle leader's beacons come more often than this.
 	focusedSilence = 600 * time.Millisecond
 )
@@ -20,6 +20,7 @@ type focus struct {
 	wanted  bool
 	on      *replica // the leader, or nil while the Client is connected to all
 	doubtAt time.Duration
+	wait    time.Duration // from then, if that is longer than focusAfter
 }
 
 func (f *focus) lost(r *routes) bool { return f.on != nil && f.on != r.leader }
@@ -35,7 +36,7 @@ func (c *Client) refocusLocked(members []*topology.Replica, now time.Duration) {
 	}
 	if routes.leader == nil || !routes.news.Healthy || !slices.Contains(members, routes.leader.member) || slices.ContainsFunc(c.replicas, doubted) {
 		f.on, f.doubtAt = nil, now
-	} else if now-f.doubtAt >= focusAfter {
-		f.on = routes.leader
+	} else if now-f.doubtAt >= max(f.wait, focusAfter) {
+		f.on, f.wait = routes.leader, refocusAfter
 	}
 }

@@ -32,10 +32,10 @@ func TestAClientKeepsToTheLeaderOnlyWhileAllIsWell(t *testing.T) {
 		"is silent":       func() bool { return focusesWithin(focusedSilence, true, all[1:]...) },
 		"does not commit": func() bool { return focusesWithin(0, false, all...) },
 	} {
-		if !focusesWithin(focusAfter, true, all...) {
+		if !focusesWithin(refocusAfter, true, all...) {
 			t.Fatal("it did not hang up on the followers")
 		}
-		if focuses() || focusesWithin(focusAfter/2, true, all...) {
+		if focuses() || focusesWithin(refocusAfter/2, true, all...) {
 			t.Errorf("it kept to a leader that %s, or went back to it at once", trouble)
 		}
 	}
