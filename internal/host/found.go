@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -22,7 +24,10 @@ import (
 // alone, so an interrupted founding can be thrown away and done again.
 const foundingMark = "founding"
 
-// A Founder makes the files of one replica of a new cluster, as replica.Found does.
+// A restored replica takes a core or two for as long as its copy lasts.
+const foundedAtOnce = 4
+
+// A Founder makes the files of one replica of a new cluster, as replica.Found does. Several calls run at once.
 type Founder func(c *topology.Cluster, id, dataDir string) error
 
 // found creates the site's replicas. It is for a directory with no cluster.yaml.
@@ -44,15 +49,19 @@ func (s *site) found(founder Founder) error {
 	if err != nil {
 		return err
 	}
+	var founding errgroup.Group
+	founding.SetLimit(foundedAtOnce)
 	for _, m := range s.processes() {
-		if m.Kind != topology.ReplicaKind {
-			continue
-		}
-		if err := founder(s.cluster, m.ID, s.dir.dataDir(m.ID)); err != nil {
-			return fmt.Errorf("found %s: %w", m.ID, err)
+		if m.Kind == topology.ReplicaKind {
+			founding.Go(func() error {
+				if err := founder(s.cluster, m.ID, s.dir.dataDir(m.ID)); err != nil {
+					return fmt.Errorf("found %s: %w", m.ID, err)
+				}
+				return nil
+			})
 		}
 	}
-	return nil
+	return founding.Wait()
 }
 
 // unfoundedGroups returns those that a split or a change of stripes has just added. A machine

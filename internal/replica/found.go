@@ -2,8 +2,9 @@ package replica
 
 import (
 	"errors"
-	"hash/crc64"
 	"io"
+
+	"github.com/cespare/xxhash/v2"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
@@ -56,7 +57,7 @@ func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writ
 	if err := wal.RemoveMachineWitness(identity(cluster, self), dataDir); err != nil {
 		return err
 	}
-	origin := crc64.New(crc64.MakeTable(crc64.ECMA))
+	origin := xxhash.New()
 	hashState := func(w io.Writer) error { return writeState(io.MultiWriter(w, origin)) }
 	if err := wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), hashState); err != nil || epoch == 0 {
 		return err

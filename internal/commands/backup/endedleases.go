@@ -3,16 +3,14 @@ package backup
 import (
 	"io"
 
+	"github.com/klauspost/compress/s2"
+
 	"example.com/keyspace.git/internal/replica/state"
 )
 
 // copyTimed writes the shard's state. An earlier release's backup has the time of some leases only in its manifest.
 func (s Shard) copyTimed(dir string, ended []state.EndedLease, w io.Writer) error {
-	return s.read(dir, func(r io.Reader) error {
-		if len(ended) == 0 {
-			_, err := io.Copy(w, r)
-			return err
-		}
+	return s.read(dir, func(r *s2.Reader) error {
 		store, err := state.Restore(r)
 		if err != nil {
 			return err

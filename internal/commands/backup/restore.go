@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -52,7 +53,7 @@ func openFile(path string) (io.ReadCloser, error) { return os.Open(path) }
 
 // Load returns the shard's state, if that is as the manifest says. The caller closes it.
 func (s Shard) Load(dir string, open Opener) (store *state.Store, err error) {
-	err = s.readBy(open, dir, func(r io.Reader) (err error) {
+	err = s.readBy(open, dir, func(r *s2.Reader) (err error) {
 		if store, err = state.Restore(r); err == nil && replica.Summarize(store.Stats()) != s.StateSummary {
 			err = fmt.Errorf("it holds %+v, and the manifest says %+v", replica.Summarize(store.Stats()), s.StateSummary)
 		}
@@ -64,10 +65,20 @@ func (s Shard) Load(dir string, open Opener) (store *state.Store, err error) {
 	return store, err
 }
 
-// read lends use the shard's state, and then checks the file against the manifest.
-func (s Shard) read(dir string, use func(io.Reader) error) error { return s.readBy(openFile, dir, use) }
+func (s Shard) copy(dir string, w io.Writer) error {
+	const decoders = 2
+	return s.read(dir, func(r *s2.Reader) error {
+		_, err := r.DecodeConcurrent(w, decoders)
+		return err
+	})
+}
 
-func (s Shard) readBy(open Opener, dir string, use func(io.Reader) error) error {
+// read lends use the shard's state, and then checks the file against the manifest.
+func (s Shard) read(dir string, use func(*s2.Reader) error) error {
+	return s.readBy(openFile, dir, use)
+}
+
+func (s Shard) readBy(open Opener, dir string, use func(*s2.Reader) error) error {
 	name := filepath.Join(dir, s.file())
 	file, err := open(name)
 	if err != nil {
@@ -105,8 +116,11 @@ func Rejoiner(ctx context.Context, dir string, progress io.Writer, empty ...stri
 }
 
 func founder(ctx context.Context, dir string, progress io.Writer, empty []string, rejoins bool) func(cluster *topology.Cluster, id, dataDir string) error {
-	var first uint64 // the same for all of the machine's replicas
+	var first uint64    // the same for all of the machine's replicas
+	var turn sync.Mutex // only plain copies overlap, since any other founding holds a shard in memory
 	return func(cluster *topology.Cluster, id, dataDir string) error {
+		turn.Lock()
+		defer turn.Unlock()
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -149,7 +163,14 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, group, w) }
 		if parts == nil {
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
-			write = func(w io.Writer) error { return parts[0].copyTimed(dir, ended, w) }
+			write = func(w io.Writer) error {
+				if len(ended) > 0 {
+					return parts[0].copyTimed(dir, ended, w)
+				}
+				turn.Unlock()
+				defer turn.Lock()
+				return parts[0].copy(dir, w)
+			}
 		}
 		lacked := slices.Contains(empty, group.Served().Name)
 		if lacked {

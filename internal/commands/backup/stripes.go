@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -60,7 +61,7 @@ func rebuild(dir string, parts []Shard, merged map[string]string, ended []state.
 		if part.isStripe() && (len(group.Stripes) > 0 || len(parts)-1 == stripes && part.Owns != owns(group)) {
 			continue // it has nothing for this group
 		}
-		err := part.read(dir, func(r io.Reader) error {
+		err := part.read(dir, func(r *s2.Reader) error {
 			source, err := state.Restore(r)
 			if err != nil {
 				return err

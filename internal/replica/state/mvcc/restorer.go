@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/keyspace.git/internal/replica/state/arena"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
@@ -119,8 +121,18 @@ func (l *Restorer) Finish() error {
 	if l.Close(); l.repeated || l.ranked != l.db.log.end {
 		return ErrInconsistent
 	}
-	for p := int64(1); p < l.ranked; p++ {
-		l.db.versions.fetchHeader(*l.db.log.slot(min(p+AheadKeys, l.ranked-1)))
+	const parts = 4 // which wait for memory side by side
+	var checks errgroup.Group
+	for i := range int64(parts) {
+		checks.Go(func() error { return l.checkOrder(max(l.ranked*i/parts, 1), l.ranked*(i+1)/parts) })
+	}
+	return checks.Wait()
+}
+
+// checkOrder fails if a version at one of the log's positions [from, to) is older than the one before it.
+func (l *Restorer) checkOrder(from, to int64) error {
+	for p := from; p < to; p++ {
+		l.db.versions.fetchHeader(*l.db.log.slot(min(p+AheadKeys, to-1)))
 		if l.db.logged(p-1).Mod > l.db.logged(p).Mod {
 			return ErrInconsistent
 		}
