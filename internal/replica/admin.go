@@ -43,6 +43,8 @@ type Status struct {
 	// Mirror says that a new stripe has yet to take over its keys, and Opened that it has.
 	Mirror bool `json:"mirror,omitempty"`
 	Opened bool `json:"opened,omitempty"`
+	// Edition is, in an ordering group, the number of the one that serves.
+	Edition uint64 `json:"edition,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
 	Disowned bool `json:"disowned,omitempty"`
 	// ForgottenDelete is the revision of the last range delete that a stripe could not tell the others of.
@@ -187,7 +189,7 @@ func (p *process) status() Status {
 		place, mirrors := p.Mirror()
 		s.Mirror, s.Opened = mirrors, !mirrors && place.Steps > 0
 	}
-	s.ClusterVersion = max(stats.Version, c.versions.least())
+	s.ClusterVersion, s.Edition = max(stats.Version, c.versions.least()), stats.Edition.Number
 	switch {
 	case role.serving:
 		s.Role, s.Sick = RoleLeader, p.sick()

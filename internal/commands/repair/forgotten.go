@@ -25,7 +25,7 @@ func vetForStripe(ctx context.Context, client *adminapi.Client, stripe *topology
 	})
 	return func(survivor *replica.Status) error {
 		if survivor.Mirror {
-			return fmt.Errorf("%s never took over its keys, and may lack any of them: start a replica that is more current, call off the change of stripes, or restore a backup", survivor.ID)
+			return fmt.Errorf("%s never took over its keys, and may lack any of them: start a replica that is more current, call off the change of stripes if the shard has not switched, or restore a backup", survivor.ID)
 		}
 		for _, last := range forgotten {
 			if survivor.Revision < last.Revision && survivor.Epoch <= last.Epoch {

@@ -103,6 +103,7 @@ type ReplicaStatus struct {
 	access      replica.Access
 	progressing bool
 	unordered   bool
+	edition     uint64
 	history     uint64
 	epoch       uint64
 	cutOff      []string
@@ -280,7 +281,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica, answe
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
-		status.ClusterVersion = own.ClusterVersion
+		status.ClusterVersion, status.edition = own.ClusterVersion, own.Edition
 		status.voters, status.lastIndex, status.unordered, status.epoch = own.Voters, own.LastIndex, own.Unordered, own.Epoch
 		status.Member = cmp.Or(own.Member, r.RaftID)
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes

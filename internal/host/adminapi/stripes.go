@@ -35,6 +35,9 @@ func joinStripes(c *topology.Cluster, groups []ShardStatus) (shards []ShardStatu
 		if len(shard.Stripes) > 0 {
 			whole.addStripes(groups[i+1:][:len(shard.Stripes)])
 		}
+		if shard.Spares != nil && slices.ContainsFunc(groups[i].Replicas, func(r ReplicaStatus) bool { return r.edition == shard.Spares[0].Edition.Number }) {
+			whole.addSuccessors(groups[i+1+len(shard.Stripes):][:len(shard.Spares)])
+		}
 		shards = append(shards, whole)
 	}
 	return shards
@@ -70,6 +73,14 @@ func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 		s.Problem = fmt.Sprintf("the writes of %s get no revisions: check the links to the ordering group, and if they are sound run `keyspace recover`", Abridge(unordered, false))
 	case s.Problem == exported && len(open) > 0:
 		s.Problem = fmt.Sprintf("an unfinished export has fenced a part of it, and writes still reach %s: repeat `keyspace export`, or run `keyspace reopen`", Abridge(open, false))
+	}
+}
+
+// addSuccessors takes account of new stripes to which the shard has switched, though the file does not say so yet.
+func (s *ShardStatus) addSuccessors(stripes []ShardStatus) {
+	next := ShardStatus{Committing: true, Healthy: true}
+	if next.addStripes(stripes); !next.Committing {
+		s.Committing, s.Healthy, s.Problem = false, false, next.Problem
 	}
 }
 
