@@ -89,11 +89,15 @@ func (f *mirrorFeed) round() (hurry bool) {
 // read leaves large reads to followers. The last ones go to the leaders, which have the changes first.
 func (f *mirrorFeed) read(ctx context.Context, round mirror.Round) []shardapi.Reply {
 	place, _ := f.progress().Mirror()
-	q := shardclient.Read{Op: shardapi.OpMirrorRead, Body: round.Read.Append(nil), MinRevision: round.MinRevision, Bulk: !place.Exact || !place.Level}
+	q := shardclient.Read{MinRevision: round.MinRevision, Bulk: !place.Exact || !place.Level}
+	q.Op, q.Body = round.Request()
 	replies := make([]shardapi.Reply, len(round.Sources))
 	var reading sync.WaitGroup
 	for i, number := range round.Sources {
-		source := f.client(f.holders[number])
+		source := f.order
+		if number != mirror.Order {
+			source = f.client(f.holders[number])
+		}
 		reading.Go(func() { replies[i] = source.Read(ctx, q) })
 	}
 	reading.Wait()

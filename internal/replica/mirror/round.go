@@ -8,6 +8,7 @@ package mirror
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"example.com/keyspace.git/internal/replica/state"
@@ -22,11 +23,16 @@ const (
 	revisionBytes, lastRevisionBytes = 16 << 20, 768 << 20
 	// A mirror begins so many times from the shard's compaction. It then begins from the present, and the switch must wait for the history before that to go.
 	triesFromCompaction = 2
+	// A page of TTL leases has one for each so many of a read's MaxBytes. That is more than it takes, since the ordering group waits meanwhile.
+	bytesPerLease = 256
 )
+
+// Order stands for the ordering group among a Round's Sources.
+const Order = -1
 
 // A Round is one look at the shard, perhaps a read of the groups that have the keys, and what follows from their replies.
 type Round struct {
-	// Sources are the stripes to put Read to, once they have reached MinRevision. A shard without stripes is its own stripe 0.
+	// Sources are the stripes to put the Request to, once they have reached MinRevision. A shard without stripes is its own stripe 0.
 	Sources     []int
 	Read        shardapi.MirrorRead
 	MinRevision int64
@@ -53,6 +59,9 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 	case r.switched: // only a recovery takes a mirror back so far
 	case at.Next == 0 || at.Next < shard.Kept: // a recovery of any source moves Kept past all that it may have lost
 		r.kind, r.from = shardapi.BeginMirror, r.base(at.Begun+1)
+	case !at.Leased:
+		r.kind, r.Sources, r.MinRevision, r.Read.MaxBytes = shardapi.LeaseMirror, []int{Order}, shard.Revision, stepBytes
+		return r
 	case at.Exact:
 		r.noting = true
 		r.replay(shard.Revision)
@@ -67,6 +76,14 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 		}
 	}
 	return r
+}
+
+// Request returns what to ask the Sources.
+func (r Round) Request() (shardapi.Op, []byte) {
+	if r.kind == shardapi.LeaseMirror {
+		return shardapi.OpMirrorLeases, shardapi.LeasesRead{Edition: r.note.Edition, From: r.at.NextLease, Most: 1 + r.Read.MaxBytes/bytesPerLease}.Append(nil)
+	}
+	return shardapi.OpMirrorRead, r.Read.Append(nil)
 }
 
 // Sources returns those of so many former stripes that may have keys of one of a new edition's. A hash leaves the same remainder by any common divisor.
@@ -120,6 +137,9 @@ func (r *Round) load(ownRevision int64) {
 
 // Finish takes the replies of the Sources. It returns the step for the mirror's log and the note for the ordering group. Either may be nil.
 func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi.MirrorNote) {
+	if r.kind == shardapi.LeaseMirror {
+		return r.copyLeases(replies[0]), nil
+	}
 	page, code := r.join(replies)
 	switch {
 	case code == shardapi.ResponseTooLarge: // it waits for a compaction to pass that revision, so there must be a later one
@@ -131,9 +151,9 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 	step, to := &shardapi.MirrorStep{Kind: r.kind, Compacted: r.shard.Compacted, KVs: page.KVs}, r.at
 	switch to.Steps++; {
 	case r.kind == shardapi.BeginMirror && r.from <= 1: // the shard has all its history, and began with no keys
-		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: 2, Exact: true}
+		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: 2, NextLease: math.MinInt64, Exact: true}
 	case r.kind == shardapi.BeginMirror:
-		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: r.from, Cursor: []byte{0}}
+		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: r.from, NextLease: math.MinInt64, Cursor: []byte{0}}
 	case len(r.Sources) == 0:
 		to.Level = true
 	case r.Read.Through == 0:
@@ -150,6 +170,18 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 		return step, &r.note
 	}
 	return step, nil
+}
+
+func (r *Round) copyLeases(reply shardapi.Reply) *shardapi.MirrorStep {
+	page, err := shardapi.ParseLeasePage(reply.Body)
+	if reply.Code != shardapi.OK || err != nil {
+		return nil
+	}
+	to := r.at
+	if to.Steps, to.Leased = to.Steps+1, !page.More; page.More {
+		to.NextLease = page.Leases[len(page.Leases)-1].ID + 1
+	}
+	return &shardapi.MirrorStep{Kind: shardapi.LeaseMirror, To: to, KVs: reply.Body}
 }
 
 // join makes one page of the sources', as far as all of them reach.

@@ -27,7 +27,8 @@ type editions struct {
 	serving    uint64
 	planned    shardapi.Edition
 	notes      []heardNote // by stripe of planned
-	switchedAt int64       // shardapi.Editions.SwitchedAt
+	touched    touchedLeases
+	switchedAt int64 // shardapi.Editions.SwitchedAt
 
 	// The last edition's ledgers stay, so that each of its replicas can hear that it has retired.
 	retired        uint64
@@ -66,7 +67,7 @@ func (o *ordering) planEdition(body []byte) shardapi.Code {
 	case e.Number <= o.serving || e.Number < o.planned.Number || e.Number == o.planned.Number && e.Stripes > 0 || o.switchedAt != 0:
 		return shardapi.Superseded
 	default:
-		o.planned, o.notes = e, make([]heardNote, e.Stripes)
+		o.planned, o.notes, o.touched = e, make([]heardNote, e.Stripes), touchedLeases{}
 	}
 	return shardapi.OK
 }
@@ -120,17 +121,19 @@ func (o *ordering) switchEdition() {
 		l.issueChange(shardapi.Directive{Kind: shardapi.Retire, Revision: o.revision, Compacted: o.compacted})
 		o.retiredLedgers = append(o.retiredLedgers, l)
 	}
-	ledgers, leases := make([]ledger, len(o.notes)), o.leases.told()
+	ledgers, leases := make([]ledger, len(o.notes)), o.firstLeases()
 	for i := range ledgers {
 		l := &ledgers[i]
-		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: leases})
+		for _, d := range leases {
+			l.issue(d)
+		}
 		for _, id := range slices.Sorted(maps.Keys(o.leases.seals)) {
 			l.issueSeal(id, o.leases.seals[id])
 		}
 		l.epoch, l.last, l.heardAt, l.keepsPast, l.dated = o.notes[i].Epoch, o.revision, o.clock, true, true
 	}
 	o.serve(o.planned.Number, ledgers)
-	if o.notes, o.switchedAt = nil, o.revision; len(o.floors) > 0 { // their places are in the old stripes' logs
+	if o.notes, o.touched, o.switchedAt = nil, (touchedLeases{}), o.revision; len(o.floors) > 0 { // their places are in the old stripes' logs
 		o.floors = floors{{Permit: o.floors.latest().Permit, Places: o.places()}}
 	}
 }
@@ -203,7 +206,10 @@ func (e *editions) write(out *blockWriter) {
 		return
 	}
 	out.record(editionsRecord, int64(e.serving), e.switchedAt, int64(e.retired))
-	out.block = e.planned.Append(out.block)
+	out.block = codec.AppendBool(e.planned.Append(out.block), e.touched.tooMany)
+	for _, id := range e.touched.ids {
+		out.record(touchedLeaseRecord, id)
+	}
 	for _, n := range e.notes {
 		out.record(mirrorNoteRecord, int64(n.at))
 		out.block = n.Append(out.block)
@@ -220,7 +226,9 @@ func (e *editions) write(out *blockWriter) {
 func (e *editions) readRecord(kind byte, r *codec.Reader) bool {
 	switch n := len(e.retiredLedgers); {
 	case kind == editionsRecord:
-		*e = editions{serving: r.Uint(), switchedAt: r.Int(), retired: r.Uint(), planned: shardapi.ReadEdition(r)}
+		*e = editions{serving: r.Uint(), switchedAt: r.Int(), retired: r.Uint(), planned: shardapi.ReadEdition(r), touched: touchedLeases{tooMany: r.Bool()}}
+	case kind == touchedLeaseRecord:
+		e.touched.ids = append(e.touched.ids, r.Int())
 	case kind == mirrorNoteRecord:
 		e.notes = append(e.notes, heardNote{at: time.Duration(r.Int()), MirrorNote: shardapi.ReadMirrorNote(r)})
 	case kind == retiredLedgerRecord:

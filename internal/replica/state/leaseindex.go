@@ -58,3 +58,12 @@ func (x leaseIndex) Scan(yield func(lease) bool) { x.Ascend(math.MinInt64, yield
 func (x leaseIndex) Items() []lease              { return slices.Collect(x.Scan) }
 func (x leaseIndex) Len() int                    { return x.tree.Len() }
 func (x leaseIndex) Copy() leaseIndex            { return leaseIndex{x.tree.Copy()} }
+
+func (x leaseIndex) countUntimed() (n int) {
+	for s := range x.tree.Scan {
+		if s.ttl == 0 {
+			n++
+		}
+	}
+	return n
+}

@@ -106,6 +106,9 @@ func (ls *leases) set(l lease) {
 	} else if !l.isTold() {
 		ls.byDeadline.Set(expiry{l.deadline, l.id})
 	}
+	if !existed || old.closed != l.closed || old.told() != l.told() {
+		ls.ordering.touchLease(l.id)
+	}
 	if (!existed || old.closed) && !l.closed && ls.began != nil {
 		ls.began(l)
 	}
@@ -123,6 +126,7 @@ func (ls *leases) unindex(l lease) {
 // remove forgets a lease, and leaves its keys to the caller.
 func (ls *leases) remove(id int64) {
 	if l, ok := ls.byID.Delete(id); ok {
+		ls.ordering.touchLease(id)
 		ls.unindex(l)
 	}
 	delete(ls.seals, id)

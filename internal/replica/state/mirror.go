@@ -25,9 +25,10 @@ const (
 
 // mirroring is what a snapshot holds of a stripe's part in it.
 type mirroring struct {
-	edition shardapi.Edition
-	place   shardapi.MirrorPlace
-	opening bool // in the entry that has its last step, whose later writes have no revisions either
+	edition      shardapi.Edition
+	place        shardapi.MirrorPlace
+	copiedLeases *leaseIndex // until they are adopted; nil if there are none
+	opening      bool        // in the entry that has its last step, whose later writes have no revisions either
 }
 
 // NewMirror returns the empty store of a stripe whose edition does not serve yet.
@@ -105,9 +106,12 @@ func (s *Store) refusalOfWrite(c *shardapi.Command) shardapi.Code {
 
 func (s *Store) takeMirrorStep(body []byte) shardapi.Code {
 	step, err := shardapi.ParseMirrorStep(body)
-	kvs, kvsErr := etcdwire.ParseKeyValues(step.KVs)
+	var kvs []etcdwire.KeyValue
+	if err == nil && step.Kind != shardapi.LeaseMirror {
+		kvs, err = etcdwire.ParseKeyValues(step.KVs)
+	}
 	switch {
-	case err != nil || kvsErr != nil:
+	case err != nil:
 		return shardapi.Malformed
 	case s.standing != mirrors || s.stripe.opening || step.To.Steps != s.stripe.place.Steps+1:
 		return shardapi.Superseded
@@ -116,8 +120,12 @@ func (s *Store) takeMirrorStep(body []byte) shardapi.Code {
 	}
 	switch st := s.stripe; step.Kind {
 	case shardapi.BeginMirror:
-		if st.db.DeleteRange(shardapi.KeyRange{}, st.revision+1) > 0 {
+		if st.copiedLeases = nil; st.db.DeleteRange(shardapi.KeyRange{}, st.revision+1) > 0 {
 			st.endLoadStep()
+		}
+	case shardapi.LeaseMirror:
+		if !st.copyLeases(step.KVs) {
+			return shardapi.Malformed
 		}
 	case shardapi.LoadMirror:
 		st.load(kvs)

@@ -96,7 +96,7 @@ func (l *ledger) issue(d shardapi.Directive) {
 
 // changesOnlyLeases reports whether a directive changes no key and takes no revision. It still has a place among a stripe's entries.
 func changesOnlyLeases(d shardapi.Directive) bool {
-	return d.Kind == shardapi.AddLeases || d.Kind == shardapi.SealLease
+	return d.Kind == shardapi.AddLeases || d.Kind == shardapi.SealLease || d.Kind == shardapi.AdoptLeases || d.Kind == shardapi.DropCopiedLeases
 }
 
 // isNotice reports whether a directive only has a stripe remember something. After a recovery it is told what holds then.

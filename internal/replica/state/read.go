@@ -168,6 +168,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.appendFrontier()
 	case shardapi.OpEditions:
 		return x.appendEditions()
+	case shardapi.OpMirrorLeases:
+		return x.leasesForMirror(body)
 	case shardapi.OpMirrorRead:
 		return x.readForMirror(body)
 	case shardapi.OpMeasure:

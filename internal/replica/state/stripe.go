@@ -285,6 +285,11 @@ func (st *stripe) obey(d *shardapi.Directive, answerer Answerer) error {
 	switch {
 	case d.Kind == shardapi.AddLeases:
 		return st.store.change(func() { st.leases.addTold(d.Leases) })
+	case d.Kind == shardapi.AdoptLeases:
+		return st.store.change(func() { st.adoptLeases(d.Leases) })
+	case d.Kind == shardapi.DropCopiedLeases:
+		st.copiedLeases = nil
+		return nil
 	case d.Kind == shardapi.SealLease:
 		return st.store.change(func() { st.leases.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
 	case d.Kind == shardapi.SkipEntries:
@@ -318,6 +323,7 @@ func (st *stripe) obey(d *shardapi.Directive, answerer Answerer) error {
 			st.leases.dropAt(d.Leases[0].ID, d.Revision)
 		default:
 			st.leases.resetTo(d.Leases, d.Revision)
+			st.copiedLeases = nil
 		}
 		st.revision = d.Revision - 1
 		st.advance()

@@ -1,10 +1,6 @@
 package state
 
-import (
-	"math"
-
-	"example.com/keyspace.git/internal/wire/shardapi"
-)
+import "example.com/keyspace.git/internal/wire/shardapi"
 
 // addTold adds TTL leases without deadlines, since the ordering group decides when they end.
 // One that is here already keeps its date, by which resetTo finds the keys of an earlier grant.
@@ -17,8 +13,10 @@ func (ls *leases) addTold(told []shardapi.LeaseTTL) {
 	}
 }
 
-func (ls *leases) setTold(l shardapi.LeaseTTL) {
-	ls.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64, date: l.Granted})
+func (ls *leases) setTold(l shardapi.LeaseTTL) { ls.set(toldLease(l)) }
+
+func toldLease(l shardapi.LeaseTTL) lease {
+	return leaseSlot{id: l.ID, ttl: l.TTL, date: l.Granted}.lease()
 }
 
 func (ls *leases) dropAt(id, revision int64) {

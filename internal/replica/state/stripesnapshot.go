@@ -37,8 +37,10 @@ const (
 	floorRecord            // of the stripe, or else of the ordering group; likewise
 	toldFloorRecord        // of the last ledger; likewise
 	mirroringRecord        // of a stripe, unless it serves in edition 0; since format 5
+	copiedLeaseRecord      // of a stripe; likewise
 	editionsRecord         // of the shard's own group; likewise
 	mirrorNoteRecord       // likewise
+	touchedLeaseRecord     // likewise
 	retiredLedgerRecord    // likewise
 	retiredDirectiveRecord // of the last of those; likewise
 )
@@ -59,7 +61,9 @@ type striping struct {
 func (s *Store) copyStriping() striping {
 	p := striping{ledgers: cloneLedgers(s.ordering.ledgers), floors: s.ordering.floors, editions: s.ordering.clone(), standing: s.standing}
 	if s.stripe != nil {
-		p.stripe = new(s.stripe.stripeRecords)
+		if p.stripe = new(s.stripe.stripeRecords); p.stripe.copiedLeases != nil {
+			p.stripe.copiedLeases = new(p.stripe.copiedLeases.Copy())
+		}
 	}
 	return p
 }
@@ -71,6 +75,11 @@ func (p striping) write(out *blockWriter) {
 	if p.stripe != nil && (p.stripe.edition.Number > 0 || p.standing == retired) {
 		out.record(mirroringRecord, int64(p.standing))
 		out.block = p.stripe.place.Append(p.stripe.edition.Append(out.block))
+	}
+	if p.stripe != nil && p.stripe.copiedLeases != nil {
+		for l := range p.stripe.copiedLeases.Scan {
+			out.record(copiedLeaseRecord, l.id, l.ttl, l.date)
+		}
 	}
 	for i := range p.ledgers {
 		p.ledgers[i].write(out)
@@ -198,6 +207,8 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		st.epochs = append(st.epochs, shardapi.ReadEpochEnd(r))
 	case kind == mirroringRecord && st != nil:
 		s.standing, st.edition, st.place = standing(r.Int()), shardapi.ReadEdition(r), shardapi.ReadMirrorPlace(r)
+	case kind == copiedLeaseRecord && st != nil:
+		st.copyLease(shardapi.LeaseTTL{ID: r.Int(), TTL: r.Int(), Granted: r.Int()})
 	case kind >= editionsRecord && st == nil:
 		return s.ordering.readRecord(kind, r)
 	case kind == ledgerRecord && st == nil:

@@ -192,7 +192,11 @@ func (p *process) finishRound(round mirror.Round, replies []shardapi.Reply, fail
 	const mostFailures = 10
 	r := p.shard.change
 	if len(replies) < len(round.Sources) {
-		reply := r.old.holders()[round.Sources[len(replies)]].readAny(shardapi.OpMirrorRead, round.Read.Append(nil))
+		source := r.world
+		if number := round.Sources[len(replies)]; number != mirror.Order {
+			source = r.old.holders()[number]
+		}
+		reply := source.readAny(round.Request())
 		if again := reply.Code == shardapi.Resend || reply.Code == shardapi.FutureRevision; again && failures < mostFailures {
 			failures++
 		} else {

@@ -17,7 +17,10 @@ import (
 //     has run still gets its outcome from its session, so a router that sends only the Restriped ones again runs none twice.
 //   - Each mirror repeats the changes up to the switch, and opens. Only then does it take writes, report them, and follow directives.
 //
-// So no key is ever in two stripes that serve, and no read or watch needs two editions. A shard without stripes is its own edition 0,
+// An hour's flood leaves too many TTL leases to send at the switch. So a mirror copies them first, and the ordering group lists
+// each ID that begins or ends from the plan on. Any other lease was the same whenever it was copied, so the stripe adopts those.
+//
+// No key is ever in two stripes that serve, and no read or watch needs two editions. A shard without stripes is its own edition 0,
 // and becomes the ordering group at the switch. Only that group's log decides between the switch and a calling off.
 
 // The operations of a change of stripes.
@@ -29,8 +32,9 @@ const (
 
 // The reads of a change of stripes.
 const (
-	OpEditions   Op = iota + 108 // no body, to the ordering group; replies with Editions
-	OpMirrorRead                 // MirrorRead, to a group with keys, even if it has retired; replies with a MirrorPage
+	OpEditions     Op = iota + 108 // no body, to the ordering group; replies with Editions
+	OpMirrorRead                   // MirrorRead, to a group with keys, even if it has retired; replies with a MirrorPage
+	OpMirrorLeases                 // LeasesRead, to the ordering group; replies with a LeasePage
 )
 
 // Restriped says that the keys are in a later edition's stripes. The request changed nothing.

@@ -11,19 +11,22 @@ type MirrorPlace struct {
 	Steps, Begun int64  // how many it has taken, and how many of those were a BeginMirror
 	Next         int64  // 0 until it has begun
 	Cursor       []byte // it has copied the keys before this one, or all if it is empty
-	Exact        bool   // its revisions are the shard's. Until then they only number its own steps
-	Level        bool   // its last step read changes, and all that were asked for
+	NextLease    int64  // it has copied the TTL leases below this ID, or all if it is Leased
+	Leased       bool
+	Exact        bool // its revisions are the shard's. Until then they only number its own steps
+	Level        bool // its last step read changes, and all that were asked for
 }
 
 // Append appends the place's encoding to b.
 func (p MirrorPlace) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, p.Steps), p.Begun), p.Next)
+	b = codec.AppendBool(codec.AppendInt(b, p.NextLease), p.Leased)
 	return codec.AppendBool(codec.AppendBool(codec.AppendBytes(b, p.Cursor), p.Exact), p.Level)
 }
 
 // ReadMirrorPlace reads what MirrorPlace.Append wrote, into memory of its own.
 func ReadMirrorPlace(r *codec.Reader) MirrorPlace {
-	return MirrorPlace{Steps: r.Int(), Begun: r.Int(), Next: r.Int(), Cursor: bytes.Clone(r.Bytes()), Exact: r.Bool(), Level: r.Bool()}
+	return MirrorPlace{Steps: r.Int(), Begun: r.Int(), Next: r.Int(), NextLease: r.Int(), Leased: r.Bool(), Cursor: bytes.Clone(r.Bytes()), Exact: r.Bool(), Level: r.Bool()}
 }
 
 // A MirrorStepKind says what a MirrorStep does. The numbers are stored.
@@ -31,10 +34,11 @@ type MirrorStepKind uint8
 
 // The kinds of step.
 const (
-	BeginMirror  MirrorStepKind = iota + 1 // drop all keys
+	BeginMirror  MirrorStepKind = iota + 1 // drop all that it has copied
 	LoadMirror                             // take KVs as they are, with no history
 	ReplayMirror                           // write each of KVs in its own revision
 	OpenMirror                             // the same, and then be a stripe
+	LeaseMirror                            // copy the leases in KVs, which is a LeasePage
 )
 
 // A MirrorStep takes a mirror to its next place. One that does not follow the last is Superseded.
@@ -97,5 +101,43 @@ func (p MirrorPage) Append(b []byte) []byte {
 func ParseMirrorPage(b []byte) (MirrorPage, error) {
 	r := codec.NewReader(b)
 	p := MirrorPage{Through: r.Int(), Next: r.Bytes(), KVs: r.Rest()}
+	return p, r.Err()
+}
+
+// A LeasesRead asks for the TTL leases from an ID on. It is Superseded unless the Edition is planned.
+type LeasesRead struct {
+	Edition Edition
+	From    int64
+	Most    int
+}
+
+// Append appends the request's encoding to b.
+func (q LeasesRead) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(q.Edition.Append(b), q.From), int64(q.Most))
+}
+
+// ParseLeasesRead decodes what LeasesRead.Append wrote.
+func ParseLeasesRead(b []byte) (LeasesRead, error) {
+	r := codec.NewReader(b)
+	q := LeasesRead{Edition: ReadEdition(&r), From: r.Int(), Most: int(r.Int())}
+	return q, r.Err()
+}
+
+// A LeasePage has leases in the order of their IDs.
+type LeasePage struct {
+	Leases []LeaseTTL
+	More   bool
+}
+
+// Append appends the page's encoding to b.
+func (p LeasePage) Append(b []byte) []byte { return appendList(codec.AppendBool(b, p.More), p.Leases) }
+
+// ParseLeasePage decodes what LeasePage.Append wrote.
+func ParseLeasePage(b []byte) (LeasePage, error) {
+	r := codec.NewReader(b)
+	p := LeasePage{More: r.Bool(), Leases: readList(&r, readLeaseTTL)}
+	if p.More && len(p.Leases) == 0 {
+		return p, codec.ErrMalformed
+	}
 	return p, r.Err()
 }

@@ -281,18 +281,20 @@ type DirectiveKind uint8
 
 // The kinds of directive.
 const (
-	RunEntries    DirectiveKind = iota + 1 // run the entries up to Through, in the revisions after Revision
-	AddLeases                              // Leases exist from now on
-	EndLease                               // delete Leases[0] and its keys at Revision
-	DeleteKeys                             // delete Keys at Revision
-	ResetLeases                            // only Leases exist; delete the keys of any other, and of earlier grants, at Revision
-	SkipEntries                            // drop the entries up to Through unrun
-	SealLease                              // Leases[0] has the seal whose number is in its TTL, or none if that is 0
-	Witness                                // remember Absence; only in earlier releases' logs
-	BeginEra                               // remember Era
-	KeepFloor                              // remember Floor
-	Retire                                 // the next edition has the revisions after Revision
-	lastDirective = Retire
+	RunEntries       DirectiveKind = iota + 1 // run the entries up to Through, in the revisions after Revision
+	AddLeases                                 // Leases exist from now on
+	EndLease                                  // delete Leases[0] and its keys at Revision
+	DeleteKeys                                // delete Keys at Revision
+	ResetLeases                               // only Leases exist; delete the keys of any other, and of earlier grants, at Revision
+	SkipEntries                               // drop the entries up to Through unrun
+	SealLease                                 // Leases[0] has the seal whose number is in its TTL, or none if that is 0
+	Witness                                   // remember Absence; only in earlier releases' logs
+	BeginEra                                  // remember Era
+	KeepFloor                                 // remember Floor
+	Retire                                    // the next edition has the revisions after Revision
+	AdoptLeases                               // the leases that it copied as a mirror exist from now on, but for the IDs in Leases, which ascend
+	DropCopiedLeases                          // none of those are to be adopted
+	lastDirective    = DropCopiedLeases
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
