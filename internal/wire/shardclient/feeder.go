@@ -27,6 +27,8 @@ const (
 	followerHandicap = 4 << 20
 	// A machine that is meant to lead a bulk shard counts as this much busier, since a flood comes faster than feeds move.
 	floodHandicap = 24 << 20
+	// Once a bulk shard's feed brings floodRate, its flood shows in the machines' loads. Those then say more than who leads or relays.
+	floodRate = 2 << 20
 )
 
 // A rank orders replicas as sources of a feed. Load only breaks ties.
@@ -45,7 +47,19 @@ type offer struct {
 	leads, nearby bool // nearby is on the router's own machine
 	leadsFlood    bool // it leads a bulk shard
 	linkTaken     bool
-	sentPerSecond int64 // by its machine, with any floodHandicap
+	sentPerSecond int64 // by its machine
+	awaitsFlood   bool  // its machine is meant to lead a bulk shard
+}
+
+// load is how busy the way from the replica counts as, in bytes a second.
+func (o offer) load() int64 {
+	switch {
+	case o.nearby:
+		return 0
+	case o.awaitsFlood:
+		return o.sentPerSecond + floodHandicap
+	}
+	return o.sentPerSecond
 }
 
 // A feeder chooses the replica that a router reads changes from.
@@ -95,13 +109,10 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		if o.contact.conn == nil || o != r.leader && !slices.Contains(r.followers, o) {
 			continue
 		}
-		sent := o.contact.beacon.SentPerSecond
-		if meantToLeadFlood(c.options.Cluster.Latest(), o.member.Machine) {
-			sent += floodHandicap
-		}
 		offers = append(offers, offer{
 			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
-			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, linkTaken: o.contact.beacon.LinkTaken, sentPerSecond: sent,
+			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, linkTaken: o.contact.beacon.LinkTaken,
+			awaitsFlood: meantToLeadFlood(c.options.Cluster.Latest(), o.member.Machine), sentPerSecond: o.contact.beacon.SentPerSecond,
 		})
 	}
 	return offers
@@ -122,12 +133,12 @@ func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, ch
 	if f.losing >= losingPolls && chance {
 		f.leaveFullLinkLocked(offers, now)
 	}
+	if f.bytesPerSecond >= floodRate && slices.ContainsFunc(offers, func(o offer) bool { return o.leadsFlood }) {
+		offers = byLoadAlone(offers)
+	}
 	stays := !chance || now-f.movedAt < moveAfter
 	best := f.bestLocked(offers, now, func(o offer) (load int64) {
-		if !o.nearby {
-			load = o.sentPerSecond
-		}
-		switch {
+		switch load = o.load(); {
 		case o.from == f.current && stays:
 			return -1
 		case o.from == f.current:
@@ -144,8 +155,16 @@ func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, ch
 	return best
 }
 
+// byLoadAlone lets a flood's feed leave a link that other shards fill for one that the flood does, which gives way to it.
+func byLoadAlone(offers []offer) (plain []offer) {
+	for _, o := range offers {
+		plain = append(plain, offer{from: o.from, leads: o.leads && o.nearby, nearby: o.nearby, sentPerSecond: o.sentPerSecond})
+	}
+	return plain
+}
+
 // leaveFullLinkLocked sends the feed to another follower, however busy that looks: what fills its link may be a flood,
-// which gives way. A leader's own log does not. A flood's feed stays, since nothing would give way to it.
+// which gives way. A leader's own log does not. A flood's feed goes by load alone.
 func (f *feeder) leaveFullLinkLocked(offers []offer, now time.Duration) {
 	if slices.ContainsFunc(offers, func(o offer) bool { return o.leadsFlood || o.nearby && o.from == f.current }) {
 		return
@@ -173,10 +192,7 @@ func (f *feeder) idlest(offers []offer, now time.Duration) *replica {
 	defer f.mu.Unlock()
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	return f.bestLocked(offers, now, func(o offer) (load int64) {
-		if !o.nearby {
-			load = o.sentPerSecond
-		}
-		if o.leads {
+		if load = o.load(); o.leads {
 			load += followerHandicap
 		}
 		return load

@@ -156,3 +156,18 @@ func TestALateFeedStaysWithAFollowerThatIsAheadOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodsFeedLeavesALinkThatOtherShardsFill(t *testing.T) {
+	for others, want := range map[int64]uint64{20e6: 3, 110e6: 1} {
+		offers, f := threeOffers(), new(feeder)
+		offers[0].leadsFlood, offers[0].awaitsFlood, offers[1].linkTaken = true, true, true
+		offers[0].sentPerSecond, offers[1].sentPerSecond, offers[2].sentPerSecond = 80e6, 100e6, others+8e6
+		var got *replica
+		for step := range 8 {
+			got = f.pick(offers, int64(step)*2e6, time.Duration(step)*feedStep, true)
+		}
+		if got.id != want {
+			t.Errorf("beside %d bytes a second on the free follower's link, it picks replica %d", others, got.id)
+		}
+	}
+}
