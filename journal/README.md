@@ -72,6 +72,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 - [a-process-per-replica](a-process-per-replica.md): Each replica and router is a process.
 - [sharing-a-machine](sharing-a-machine.md): Cores and memory are shared out by class, without root.
+- [a-router-among-stripes](a-router-among-stripes.md): A router runs ahead of stripes that outnumber the cores, so that it can refuse.
 - [pacing-bulk-writes](pacing-bulk-writes.md): Bulk writes slowed down only if that helped. **Replaced** by [telling-a-full-disk-from-a-stall](telling-a-full-disk-from-a-stall.md).
 - [telling-a-full-disk-from-a-stall](telling-a-full-disk-from-a-stall.md): Trials told a disk's limit from a stall. **Replaced** by [one-bucket-for-the-disk](one-bucket-for-the-disk.md).
 - [one-bucket-for-the-disk](one-bucket-for-the-disk.md): One token bucket and one estimator pace a disk.
@@ -128,6 +129,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [what-width-costs](what-width-costs.md): Stripes gather longer and divide their queues, so that cost follows work.
 - [a-leader-far-from-its-peers](a-leader-far-from-its-peers.md): Replicas compare their round trips to a quorum.
 - [ending-a-watch-that-waits-for-a-stripe](ending-a-watch-that-waits-for-a-stripe.md): After 30 s such a watch ends with "no leader".
+- [listing-stripes](listing-stripes.md): A long list reads ahead in each stripe.
 - [removing-partitions](removing-partitions.md): Stripes ended partitions.
 - [full-size](full-size.md): Four million objects and storms of lists found these faults.
 

@@ -24,6 +24,30 @@ func crowded(processes []topology.Process, cores int) bool {
 	return len(shards) > max(few, cores)
 }
 
+func replicasOfStripes(processes []topology.Process) (n int) {
+	for _, m := range processes {
+		if m.Kind == topology.ReplicaKind && m.Class.Policy().Floods && m.Shard.Whole != nil {
+			n++
+		}
+	}
+	return n
+}
+
+func niceness(self topology.Process, neighbours []topology.Process, cores int) int {
+	policy, replica := self.Class.Policy(), self.Kind == topology.ReplicaKind
+	// Every stripe waits for an ordering group, whose work no flood raises much.
+	orders := replica && len(self.Shard.Stripes) > 0
+	// With only one stripe's share of the cores, a router leaves requests in its sockets, where none is refused and no quiet tenant passes.
+	outnumbered := !replica && replicasOfStripes(neighbours) > cores
+	switch {
+	case orders || outnumbered:
+		return min(policy.Nice, topology.Normal.Policy().Nice)
+	case policy.Floods && crowded(neighbours, cores):
+		return crowdedNice
+	}
+	return policy.Nice
+}
+
 // anythingToProtect reports whether a machine has replicas. On one that has only routers,
 // stepping back would put them behind their own clients, and make those wait in their sockets.
 func anythingToProtect(processes []topology.Process) bool {
@@ -45,18 +69,11 @@ type Priority struct {
 // GiveWay lowers the priority to what a process has among its neighbours. It never raises it, which only root could.
 // A critical process instead gives way more often, and so gets a core sooner.
 func (p *Priority) GiveWay(self topology.Process, neighbours []topology.Process) error {
-	policy := self.Class.Policy()
-	if policy.Protected && !p.prompt {
+	if self.Class.Policy().Protected && !p.prompt {
 		p.prompt = true
 		return shortenSlices()
 	}
-	nice := policy.Nice
-	if policy.Floods && crowded(neighbours, runtime.NumCPU()) {
-		nice = crowdedNice
-	}
-	if self.Kind == topology.ReplicaKind && len(self.Shard.Stripes) > 0 { // every stripe waits for an ordering group, whose work no flood raises much
-		nice = min(nice, topology.Normal.Policy().Nice)
-	}
+	nice := niceness(self, neighbours, runtime.NumCPU())
 	if nice <= p.nice || !anythingToProtect(neighbours) {
 		return nil
 	}
