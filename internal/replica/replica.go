@@ -182,7 +182,7 @@ func (p *process) keepOpen(ctx context.Context) error {
 	for first, readableAt := true, p.now(); ; first = false {
 		log, err := wal.Open(wal.Options{
 			FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first,
-			GiveUpUnreadable: p.now()-readableAt > giveUpAfter && p.othersHoldAll(ctx), RoomBytes: refused,
+			GiveUpUnreadable: p.now()-readableAt > giveUpAfter && p.othersHoldAll(ctx), RoomBytes: refused, WholePages: p.self.Shard.Class.Policy().Floods,
 		})
 		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
 			return err // the files are not ours to use, and waiting will not change that

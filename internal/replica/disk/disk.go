@@ -13,6 +13,12 @@ import (
 // SectorBytes is the unit that a disk writes whole or not at all when power fails.
 const SectorBytes = 512
 
+// PageBytes is the unit in which a file is sent to the disk.
+const PageBytes = 4096
+
+// DirectBytes or more are cheapest to write as whole pages, of the file and of memory.
+const DirectBytes = 32 << 10
+
 // ErrLocked is returned by FS.Lock for a directory that is already locked.
 var ErrLocked = errors.New("directory is in use by another process")
 

@@ -10,3 +10,5 @@ func (f osFile) Push() error { return f.Sync() }
 
 // Uncache does nothing: macOS takes no such advice.
 func (osFile) Uncache(int64) {}
+
+const directFlag = 0

@@ -29,3 +29,5 @@ func (f osFile) Uncache(size int64) {
 
 // ErrBadStructure is how a file system reports damage to its own records.
 const ErrBadStructure = unix.EUCLEAN
+
+const directFlag = unix.O_DIRECT

@@ -95,8 +95,6 @@ func (p *pacedFS) Remove(path string) error {
 	return f.Close()
 }
 
-const pageBytes = 4096 // which the disk is sent whole
-
 // A timedFile never waits. It reports how long its syncs take.
 type timedFile struct {
 	File
@@ -105,7 +103,7 @@ type timedFile struct {
 }
 
 func (f *timedFile) WriteAt(b []byte, offset int64) (int, error) {
-	f.unsynced.Add((offset%pageBytes + int64(len(b)) + pageBytes - 1) / pageBytes * pageBytes)
+	f.unsynced.Add((offset%PageBytes + int64(len(b)) + PageBytes - 1) / PageBytes * PageBytes)
 	return f.File.WriteAt(b, offset)
 }
 
@@ -147,7 +145,7 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 			room = step
 		}
 		// A power cut between two pieces must leave no part of a sector, so each ends with a page.
-		room += int(-(offset + int64(written+room)) & (pageBytes - 1))
+		room += int(-(offset + int64(written+room)) & (PageBytes - 1))
 		piece := b[written:min(len(b), written+room)]
 		time.Sleep(f.meter.take(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))

@@ -28,6 +28,9 @@ type Options struct {
 // replicas with one RunDir and one file system share.
 func ForReplica(o Options) (FS, error) {
 	files := OS()
+	if o.Bulk {
+		files = directFS{}
+	}
 	if err := errors.Join(files.MakeDir(o.Dir), files.MakeDir(o.RunDir)); err != nil {
 		return nil, err
 	}

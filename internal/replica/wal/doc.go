@@ -26,7 +26,7 @@
 // # Segments
 //
 // The log is a series of numbered writes. Each starts on a fresh 512-byte
-// sector and is synced before the next begins. Every sector stands alone:
+// sector and is synced before the next begins. A large one may be padded to the end of a page. Every sector stands alone:
 //
 //	checksum u32 | write number u64 | sectors left in the write u32 | payload [496]
 //

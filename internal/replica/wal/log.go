@@ -22,6 +22,7 @@ type Log struct {
 	log          *slog.Logger
 	segmentBytes int64
 	roomBytes    int64
+	wholePages   bool
 	refused      atomic.Int64
 	format       atomic.Uint64 // of the tail's segment; changes under the tail's lock
 	run          uint64

@@ -33,6 +33,8 @@ type Options struct {
 	// RoomBytes is the least that CheckRoom asks for. An unproven log costs its shard an election at
 	// each opening, so it should wait for room for the write that was last Refused.
 	RoomBytes int64
+	// WholePages pads large writes, so that they can bypass the page cache. See disk.DirectBytes.
+	WholePages bool
 }
 
 // claim makes and locks a replica's directory.
@@ -107,6 +109,7 @@ func Open(o Options) (*Log, error) {
 		dir:          dir,
 		lock:         lock,
 		roomBytes:    o.RoomBytes,
+		wholePages:   o.WholePages,
 		witness:      cmp.Or[Witness](o.Witness, &MemWitness{}),
 		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		segmentBytes: cmp.Or(o.SegmentBytes, 64<<20),

@@ -77,6 +77,11 @@ func (s *sectorBuffer) add(b []byte) {
 	}
 }
 
+// fillPage adds zeros to the payload until the write ends where a page of the file does.
+func (s *sectorBuffer) fillPage(fileOffset int64) {
+	s.sectors = append(s.sectors, make([]byte, -(fileOffset+int64(len(s.sectors)))&(disk.PageBytes-1))...)
+}
+
 // finish pads the last sector and fills in the headers.
 func (s *sectorBuffer) finish(write uint64, fileOffset int64) {
 	s.sectors = append(s.sectors, blankSector[:-len(s.sectors)&(sectorBytes-1)]...)
