@@ -155,9 +155,12 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		var lo, hi uint64
 		c.drive(func(n *consensus.Node) {
-			if kind == frameRelay {
+			switch sender := c.peers[m.From]; {
+			case kind == frameRelay:
 				toRelay = append(toRelay, m)
-			} else {
+			case kind == frameRelayed && (sender == nil || sender.listening == 0):
+				// The leader's own connection has closed. This would pass for a sign of life, and put the election off.
+			default:
 				if m.Raft.GetType() == raftpb.MsgVoteResp && m.History == n.History {
 					c.noteElectorLocked(claim)
 				}
