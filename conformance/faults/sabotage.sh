@@ -42,6 +42,6 @@ without "a quiet watcher's place past a late feed" 'PassALateFeed' 'BROKEN' \
 	internal/router/fanout/overtake.go 's/l\.holds(w\.next) && l\.lend(w) {/l.holds(w.next) \&\& len(l.runs) == 0 { w.next = l.through + 9 } else if &/'
 without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN' \
 	internal/replica/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
-without "the limit for a slow follower" 'SlowFollower' 'to serve again' \
-	internal/replica/ticks.go 's/c\.proposer\.WatchFollowers(.*//'
+without "a follower's leap" 'MissedAFlood' 'to serve again' \
+	internal/replica/consensus/node.go 's/n\.offerLeaps()//'
 exit $missed
