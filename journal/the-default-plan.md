@@ -84,4 +84,4 @@ What is left is a second of CPU, of which 45% is TLS handshakes. Supervisors cou
 | 29, and 12 more | 60 | 36 |
 | 44, and 39 more | 104 | 78 |
 
-Machines that join one at a time still get single replicas.
+A machine that joins by itself now waits for enough others to make a set. If none come within half of `heal_after`, healing gives it single replicas.

@@ -68,4 +68,5 @@ for ((tries = 0; tries < 60; tries++)); do
 	is_whole && break
 done
 echo "$(wc -w <<<"$dead") deaths: $(since), $(grep -c '"role": "down"' "$dir/status" || true) replicas still down"
+disown "${frozen[@]}" 2>/dev/null || true
 kill -KILL "${frozen[@]}"

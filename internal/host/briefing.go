@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -59,7 +60,7 @@ func (l *Local) keepAsking(ctx context.Context, sittingOut bool) {
 		case claimant = <-l.claims:
 			continue
 		case <-founded:
-		case <-time.After(rest):
+		case <-time.After(rest + time.Duration(len(l.own.Machines))*time.Millisecond):
 		case <-ctx.Done():
 		}
 		claimant = ""
@@ -72,10 +73,9 @@ const forever = math.MaxInt64 / 2
 // askAround takes the best copy that other machines have, and reports whether any answered.
 func (l *Local) askAround(ctx context.Context, widely bool, claimant string) (heard bool) {
 	before := l.clerk.Copy()
-	addresses := l.informants(before.Cluster)
+	addresses := l.informants(before.Cluster, &l.standing.Load().site)
 	if !widely {
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-		addresses = addresses[:min(len(addresses), askedAtOnce)]
+		addresses = sample(addresses, askedAtOnce)
 	}
 	answers := l.ask(ctx, append(addresses, claimant), before.State)
 	for _, a := range answers {
@@ -96,21 +96,40 @@ func (l *Local) askAround(ctx context.Context, widely bool, claimant string) (he
 	return len(answers) > 0
 }
 
-// informants returns the addresses of some machines in the machine's own file, and of some groups in another, which may be nil.
-// It draws those anew each time, so that what it asks does not grow with the cluster.
-func (l *Local) informants(file *topology.Cluster) (addresses []string) {
-	machines := slices.Concat(adminapi.Stores(l.own), controller.Founders(l.own), l.own.Machines[:min(len(l.own.Machines), mostSeeds)])
-	if file != nil {
-		for _, i := range rand.Perm(len(file.Shards))[:min(len(file.Shards), groupsAsked)] {
-			for _, r := range file.Shards[i].Replicas {
-				machines = append(machines, r.Machine)
-			}
+// informants returns the addresses of some machines in the machine's own file, and in another, which may be nil.
+// A large cluster's are drawn anew each time, so that no machine is asked by a thousand as they all start.
+func (l *Local) informants(file *topology.Cluster, now *site) []string {
+	machines, groups := sample(l.own.Machines, mostSeeds), groupsAsked
+	if len(l.own.Machines) > mostSeeds {
+		machines, groups = machines[:askedAtOnce], 2
+	}
+	if now.Unbidden != 0 {
+		machines = append(machines, controller.Founders(l.own)...)
+	}
+	if now.Revision == 0 && now.Source == fromEarlier || now.Revision > 0 && len(now.ownReplicas()) == 0 { // see mostStores
+		machines = append(machines, adminapi.Stores(now.cluster)...)
+	}
+	for _, group := range sample(cmp.Or(file, l.own).Shards, groups) {
+		for _, r := range group.Replicas {
+			machines = append(machines, r.Machine)
 		}
 	}
+	return addressesOf(machines)
+}
+
+func addressesOf(machines []*topology.Machine) (addresses []string) {
 	for _, m := range machines {
 		addresses = append(addresses, m.AdminAddress)
 	}
 	return addresses
+}
+
+// sample returns up to n of some items, in random order.
+func sample[T any](all []T, n int) (some []T) {
+	for _, i := range rand.Perm(len(all))[:min(len(all), n)] {
+		some = append(some, all[i])
+	}
+	return some
 }
 
 // noteKin ends the waits that answers from the machine's lineage can end.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
@@ -52,7 +53,8 @@ func (l *Local) enlist(ctx context.Context, self topology.NewMachine) error {
 		if err != nil {
 			return err
 		}
-		text, err := withNewMachine(leader.State.File, self)
+		newcomers := slices.DeleteFunc(leader.State.Healing.Newcomers, func(name string) bool { return slices.Contains(leader.Silent, name) })
+		text, err := withNewMachine(leader.State.File, newcomers, self)
 		if text == nil || err != nil {
 			return err
 		}
@@ -67,8 +69,8 @@ func (l *Local) enlist(ctx context.Context, self topology.NewMachine) error {
 	}
 }
 
-// withNewMachine returns nil if the file has the machine.
-func withNewMachine(file string, self topology.NewMachine) ([]byte, error) {
+// withNewMachine returns nil if the file has the machine. That waits among the newcomers until they can take whole stripes, or healing fills it.
+func withNewMachine(file string, newcomers []string, self topology.NewMachine) ([]byte, error) {
 	if current, err := topology.ParseSaved([]byte(file)); err != nil || current.Machine(self.Name) != nil {
 		return nil, err
 	}
@@ -80,5 +82,9 @@ func withNewMachine(file string, self topology.NewMachine) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return topology.Plan(text, added.SpreadStripesTo(func(m *topology.Machine) bool { return m.Name == self.Name })...)
+	takes := func(m *topology.Machine) bool { return m.Name == self.Name || slices.Contains(newcomers, m.Name) }
+	if added.WouldBreakSets(takes) {
+		return text, nil
+	}
+	return topology.Plan(text, added.SpreadStripesTo(takes)...)
 }

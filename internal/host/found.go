@@ -114,9 +114,9 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, r.ID)
 		}
 	}
-	all := l.ask(ctx, l.informants(l.cluster), &catalog.State{})
+	stores, files := sample(l.cluster.Stores(), mostSeeds), map[string]*topology.Cluster{"": nil}
+	all := l.ask(ctx, addressesOf(slices.Concat(stores, sample(l.cluster.Machines, 2*(mostSeeds-len(stores))))), &catalog.State{})
 	var others, alike int
-	stores, files := adminapi.Stores(l.cluster), map[string]*topology.Cluster{"": nil}
 	for _, m := range l.cluster.Machines {
 		isStore := slices.Contains(stores, m)
 		if isStore && !l.runs(m) {

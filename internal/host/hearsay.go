@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 
@@ -36,10 +35,10 @@ func (f *follower) followHearsay(ctx context.Context, client *adminapi.Client) {
 		}
 		stores, path := f.site.cluster.Latest().Stores(), fmt.Sprint("/catalog?after=", f.heard.Load())
 		var asking sync.WaitGroup
-		for _, i := range rand.Perm(len(stores))[:min(len(stores), askedAtOnce)] {
+		for _, m := range sample(stores, askedAtOnce) {
 			asking.Go(func() {
 				var v adminapi.View
-				if get(stores[i].AdminAddress, path, &v) == nil {
+				if get(m.AdminAddress, path, &v) == nil {
 					f.hear(&v.State)
 				}
 			})

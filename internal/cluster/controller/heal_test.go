@@ -194,6 +194,34 @@ func TestAFullDiskUnderRoutersPausesNothing(t *testing.T) {
 	w.expectWhole()
 }
 
+func TestHealingKeepsStripesOffTheMachinesOfLeases(t *testing.T) {
+	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(15, "[{name: leases, machines: [m0, m1, m2, m3, m4]}, {name: pods, stripes: 3}, {name: events, stripes: 9}]")+pinnedStripes())
+	w.run(healAfter)
+	w.machine("m6").kill()
+	w.run(healed)
+	w.expectWhole()
+	for _, r := range w.file().Shard("leases").Replicas {
+		for _, p := range w.file().ProcessesAt(r.Machine.Host) {
+			if p.Shard != nil && p.Shard.Whole != nil {
+				t.Errorf("%s is beside %s", p.ID, r.ID)
+			}
+		}
+	}
+}
+
+// pinnedStripes puts four on each of the last nine of 15 machines.
+func pinnedStripes() string {
+	text := "placement:\n"
+	for i := range 36 {
+		stripe := fmt.Sprint("events-s", i/3)
+		if i >= 27 {
+			stripe = fmt.Sprint("pods-s", i/3-9)
+		}
+		text += fmt.Sprintf("  %s-%d: m%d\n", stripe, i%3+1, 6+i%9)
+	}
+	return text
+}
+
 func TestAFlappingMachine(t *testing.T) {
 	flap := func(m *machine, down, up time.Duration, times int) {
 		for range times {

@@ -15,6 +15,7 @@ type group struct {
 	orders     int    // the stripes whose ordering group it is
 	candidates []*Machine
 	members    []member
+	running    bool // some members are pinned, so the others replace or join them
 }
 
 type member struct {
@@ -29,6 +30,7 @@ type tenancy struct {
 	stripes           map[*Shard]int // replicas of stripes, by shard
 	leads             map[*Shard]int // those of them that are first
 	classes           map[Class]int
+	critical, heavy   bool // it has such replicas
 	dead              bool
 	kept              bool // from stripes, if they can do without it
 }
@@ -99,7 +101,7 @@ func (b *builder) placePinned(p *placer, g *group, pins map[string]pin) error {
 		if other := taken[machine]; other != "" && g.replicas && len(b.cluster.Machines) > 1 {
 			return b.errorf(path{"placement", m.id}, "%s and %s are both on %s, and would fail together", other, m.id, machine.Name)
 		}
-		taken[machine] = m.id
+		taken[machine], g.running = m.id, true
 		p.put(g, i, machine)
 	}
 	return nil
@@ -111,6 +113,7 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 	if t.classes[g.class]++; g.whole != nil {
 		t.stripes[g.whole]++
 	}
+	t.critical, t.heavy = t.critical || g.isCritical(), t.heavy || g.isHeavy() && g.orders == 0
 	t.kept = t.kept || g.replicas && g.whole == nil && (g.class == Critical || p.isSpacious())
 	if p.isRoomy() && g.orders >= stripesForOwnMachines {
 		t.replicas += p.evenShare // so that it counts as full
@@ -184,7 +187,7 @@ func (p *placer) placeRest(g *group) {
 }
 
 // A cost ranks a machine for a process. An earlier term outweighs all later ones.
-type cost [8]int
+type cost [9]int
 
 func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int, fellow bool) cost {
 	t := p.on[m]
@@ -210,7 +213,20 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 		if fellow {
 			stranger = 0
 		}
-		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, stranger, t.replicas, t.leads[g.whole], t.firsts}
+		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
+}
+
+func (g *group) isCritical() bool { return g.replicas && g.class == Critical }
+func (g *group) isHeavy() bool {
+	return g.replicas && (g.class == Bulk || g.class == Normal && g.whole != nil)
+}
+
+// intrusion is 1 if a new member would end a separation of critical replicas from stripes and floods. That outweighs an even share, as it did in the plan.
+func (t *tenancy) intrusion(g *group) int {
+	if g.running && t.critical != t.heavy && (t.critical && g.isHeavy() || t.heavy && g.isCritical()) {
+		return 1
+	}
+	return 0
 }

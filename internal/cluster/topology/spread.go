@@ -39,6 +39,14 @@ func (c *Cluster) SpreadStripesTo(takes func(*Machine) bool) []Edit {
 	}}
 }
 
+// WouldBreakSets reports whether some empty machines are too few to be a set, for a shard whose stripes are in several.
+func (c *Cluster) WouldBreakSets(takes func(*Machine) bool) bool {
+	return slices.ContainsFunc(c.Shards, func(shard *Shard) bool {
+		added := slices.DeleteFunc(slices.Clone(shard.candidates), func(m *Machine) bool { return !takes(m) })
+		return len(shard.Stripes) > 0 && len(added) > 0 && len(newSpread(shard, nil).replicas) >= fewestSets*len(shard.Wanted) && deal(added, shard.candidates, len(shard.Wanted)) == nil
+	})
+}
+
 // SpreadingStripesTo is SpreadStripesTo, for the file as earlier edits leave it.
 func SpreadingStripesTo(takes func(*Machine) bool) Edit {
 	return func(top *yaml.Node, c *Cluster) (err error) {

@@ -111,9 +111,31 @@ func writeUnpacked(w io.Writer, s adminapi.Status, all bool) {
 	}
 }
 
+// foldByMachine makes one row of many processes on one machine that have the same problem.
+func foldByMachine(problems []adminapi.ProcessStatus) (rows []adminapi.ProcessStatus) {
+	const many = 4
+	alike := map[[2]string]int{}
+	for _, p := range problems {
+		alike[[2]string{p.Machine, p.Problem}]++
+	}
+	for _, p := range problems {
+		switch key := [2]string{p.Machine, p.Problem}; {
+		case alike[key] >= many:
+			rows = append(rows, adminapi.ProcessStatus{ID: fmt.Sprintf("%s and %d more", p.ID, alike[key]-1), Machine: p.Machine, Problem: p.Problem})
+			alike[key] = 0
+		case alike[key] > 0:
+			rows = append(rows, p)
+		}
+	}
+	return rows
+}
+
 func writeProblems(w io.Writer, problems []adminapi.ProcessStatus, all bool) {
 	if len(problems) > 0 {
 		fmt.Fprintln(w, "\nPROCESS\tMACHINE\tPID\tPROBLEM")
+	}
+	if !all && len(problems) > tableRows/2 {
+		problems = foldByMachine(problems)
 	}
 	for i, p := range problems {
 		if i == tableRows+1 && !all {

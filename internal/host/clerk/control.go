@@ -77,11 +77,12 @@ func (r *reign) run(ctx context.Context) {
 			}
 			continue
 		}
-		if r.obey(ctx, d.Orders) {
+		switch {
+		case r.obey(ctx, d.Orders):
 			rest = shortestPause
-		} else if d.Idle() {
+		case d.Idle():
 			rest = longestPause
-		} else if !d.Blocked {
+		case !d.Blocked:
 			rest = min(rest, busyPause+time.Duration(len(latest.Cluster.Machines))*time.Millisecond)
 		}
 		select {
@@ -98,7 +99,7 @@ func (r *reign) begin(latest Copy) {
 	first := r.world.State == nil
 	r.world.State, r.world.File, r.world.Groups, r.since = latest.State, latest.Cluster, nil, time.Now()
 	r.world.Editions = nil
-	latest.Cluster.SetLineage(latest.State.Lineage.ID)
+	latest.Cluster.SetLineage(latest.Lineage.ID)
 	if first && !r.Whole {
 		r.Log.Info("this machine leads the catalog", "revision", latest.Revision)
 	}

@@ -140,7 +140,11 @@ func (l *Log) recover(wholeSnapshot, giveUpUnreadable bool) error {
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) || isUnreadable(err) {
-		l.log.Error("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
+		say := l.log.Error
+		if errors.Is(err, errNoSegments) { // as every new member does
+			say = l.log.Info
+		}
+		say("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
 		l.view.whyLost = err.Error()
 		if err := l.startAfresh(m.lineage.History); err != nil {
 			return err
