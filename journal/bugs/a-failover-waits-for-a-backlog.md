@@ -12,4 +12,4 @@
 | Send a snapshot instead | A flood of creations is as large in the state as in the log |
 | Let a follower acknowledge entries past a gap | Elections and recovery all assume a log without gaps. It is another consensus protocol |
 
-**Test.** `TestFailoverNeedsAFollowerThatMissedAFlood` took 10 s to serve again, and must now take under 4.
+**Test.** `TestFailoverNeedsAFollowerThatMissedAFlood` took 10 s to serve again. Its put must now be acknowledged before the follower has half of what it missed.
