@@ -7,3 +7,24 @@ So that machine cannot say **whether 99 one-core stores carry 80% of 99/12 times
 
 The smallest cluster that can say has those 99, eight machines of two cores for the leases and the ordering group, and clients enough for about 300,000 Events a second, which the largest cluster's runs put at 20 machines of 8 cores.
 The 12 run first, on a small part of it.
+
+## The first runs, of 4dea1fa1
+
+Each row is one run of `events-and-leases` for 16 s, with TLS. Each client machine has two event routers, and watches its own flood. No answer was wrong, and every renewal was stored.
+
+| Stores | Stripes | Routers | Offered/s | Stored/s | Write p50; p99 | Timed out | Lease p50; p99 |
+|--:|--:|--:|--:|--:|---|--:|---|
+| 12 | 12 | 8 | 100,000 | 99,000 | 295 ms; 1.0 s | 0 | 8 ms; 87 ms, and 22 to 25 on three of the four clients |
+| 12 | 4 | 8 | 100,000 | 96,000 | About 200 ms; 0.9 s | 0 | 19 to 60 ms at the p99, by client |
+| 99 | 99 | 40 | 700,000 | **148,000** | 2.7 s; 6.5 s | 319,000 | 26 ms; 138 ms |
+| 99 | 99 | 40 | 200,000 | 184,000 | 606 ms; 3.8 s | 4,600 | 26 ms; 94 ms |
+| 99 | 33 | 40 | 400,000 | 342,000 | 725 ms; 3.4 s | 70 | 30 ms; 108 ms |
+
+The best is 42% of linear. I had expected the ordering group to be the limit, but its leader's two cores were three quarters full.
+
+**The limit is the packets that a leader exchanges with each router.** Every stripe leader's machine was full at 10,000 Events a second from 40 routers, where it had carried 24,000 from 8.
+The replica had 31% of the core, the machine's network tunnel 40%, and the host withheld 26%. Followers' machines were mostly idle.
+The lease leader's two cores were nearly full for the same reason, at 6,000 renewals a second, and that broke the promise of 100 ms.
+
+A last run destroyed five stores of different stripes, in a flood of 150,000 a second. Four were replaced within 25 s of `heal_after`, and the fifth was still moving when the run ended. No renewal failed, but their p99 was 117 ms.
+As healing began, Events waited for up to 5 s and `status` called the shard down for 10 s. Otherwise `status` answered in 0.5 s.
