@@ -45,6 +45,9 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		f.Kind == apicall.Other && (!peer.User.Node || !strings.HasPrefix(path, "/api")) {
 		return nil
 	}
+	if f.Kind == apicall.Lease && f.method != http.MethodGet {
+		peer.Renews(f.began)
+	}
 	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
 		h.metrics.count(f.Kind, shed)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter(), Hold: h.brake.Hold()}

@@ -49,7 +49,7 @@ type Server struct {
 	Loops *poll.Loops // which read the connections that speak HTTP/2
 
 	listener net.Listener
-	places   chan struct{} // for greetings
+	places   places
 	tls      *tls.Config
 	http     *http.Server // for HTTP/1.1
 	secured  *handoff
@@ -68,7 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Options: o, Loops: loops, listener: listener, places: make(chan struct{}, half), secured: newHandoff(listener.Addr())}
+	s := &Server{Options: o, Loops: loops, listener: listener, places: places{free: half}, secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
@@ -130,7 +130,7 @@ func (s *Server) greet(tcp net.Conn) {
 func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
 	defer cancel()
-	peer.socket.greeting = &greeting{places: s.places, over: ctx.Done()}
+	peer.socket.greeting = &greeting{places: &s.places, over: ctx.Done()}
 	defer peer.socket.greeting.leave()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err

@@ -1,28 +1,72 @@
 package front
 
-import "context"
+import (
+	"container/list"
+	"context"
+	"sync"
+)
 
-// A greeting is one handshake. It has one of the server's places while it computes, and none while it waits for its peer.
-// So the nodes of a gateway that has gone connect as fast as those cores allow, and leave the others to the nodes that are connected.
+// places let only so many handshakes compute at once. So the nodes of a gateway that has gone connect as fast as those
+// cores allow, and leave the others to the nodes that are connected.
+//
+// A handshake that has begun comes first, and then the newest. Those nodes all dial at once, for each of their watches, and
+// dial again when a renewal falls due before one of these has finished. So the newest are the renewals. See journal/gateway-faults.md.
+type places struct {
+	mu           sync.Mutex
+	free         int
+	begun, fresh list.List // of *greeting, the next first
+}
+
+// A greeting is one handshake. It has a place while it computes, and none while it waits for its peer.
 type greeting struct {
-	places chan struct{}
+	places *places
 	over   <-chan struct{}
-	placed bool
+	begun  bool // it has answered its peer
+
+	placed bool          // which the places' lock guards
+	called chan struct{} // while it waits
 }
 
 func (g *greeting) enter() error {
+	p := g.places
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.free > 0 {
+		p.free, g.placed = p.free-1, true
+		return nil
+	}
+	queue, push := &p.fresh, p.fresh.PushFront
+	if g.begun {
+		queue, push = &p.begun, p.begun.PushBack
+	}
+	g.called = make(chan struct{})
+	defer queue.Remove(push(g))
+	p.mu.Unlock()
+	defer p.mu.Lock()
 	select {
-	case g.places <- struct{}{}:
-		g.placed = true
+	case <-g.called:
 		return nil
 	case <-g.over:
 		return context.Canceled
 	}
 }
 
+// leave must also follow an enter that has failed.
 func (g *greeting) leave() {
-	if g.placed {
-		g.placed = false
-		<-g.places
+	p := g.places
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !g.placed {
+		return
 	}
+	g.placed = false
+	for _, queue := range []*list.List{&p.begun, &p.fresh} {
+		if queue.Len() > 0 {
+			next := queue.Remove(queue.Front()).(*greeting)
+			next.placed = true
+			close(next.called)
+			return
+		}
+	}
+	p.free++
 }

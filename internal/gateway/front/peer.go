@@ -18,6 +18,7 @@ type Peer struct {
 	IP    string
 
 	socket  *socket
+	rhythm  rhythm
 	chain   []*x509.Certificate
 	checked *identity.Credentials // what chain was last checked against
 }
@@ -50,6 +51,13 @@ func (s *socket) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	return n, nil
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if s.greeting != nil {
+		s.greeting.begun = true
+	}
+	return s.Socket.Write(p)
 }
 
 func (s *socket) Close() error {

@@ -22,6 +22,8 @@ const (
 	// BufferBytes is the size of the buffer that an owner is lent, and about the most that it may read in a turn.
 	BufferBytes = 64 << 10
 	mostTurns   = 4096 // in a round
+	// After so many turns a loop lets other goroutines run, and gives its hurried sockets a turn.
+	turnsInARow = 32
 	// A loop that has found several sockets ready begins its next round no sooner than this, so that they share one wake-up.
 	shortestRound = 500 * time.Microsecond
 	// longestWait is how soon a loop notices that it should end.
@@ -43,9 +45,9 @@ type Loops struct {
 }
 
 type loop struct {
-	queue   *queue
-	inRound sync.Mutex
-	lag     atomic.Int64
+	queue, express *queue // of all its sockets, and of those that are hurried
+	inRound        sync.Mutex
+	lag            atomic.Int64
 
 	mu      sync.Mutex
 	sockets map[int]*Socket // by file; nil once the loop has ended
@@ -56,10 +58,11 @@ func Start(ctx context.Context, count int) (*Loops, error) {
 	loops := new(Loops)
 	for range count {
 		queue, err := newQueue()
-		if err != nil {
+		express, expressErr := newQueue()
+		if err := errors.Join(err, expressErr); err != nil {
 			return nil, fmt.Errorf("poll sockets: %w", err)
 		}
-		l := &loop{queue: queue, sockets: map[int]*Socket{}}
+		l := &loop{queue: queue, express: express, sockets: map[int]*Socket{}}
 		loops.all = append(loops.all, l)
 		go l.run(ctx)
 	}
@@ -78,12 +81,12 @@ func (ls *Loops) Adopt(s *Socket, owner Owner) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err = net.ErrClosed; l.sockets != nil && !s.ended {
-		err = l.queue.add(file)
+		err = l.queue.add(file, interest{true, true})
 	}
 	if err != nil {
 		return errors.Join(err, unix.Close(file))
 	}
-	s.queue, s.file, s.owner, s.interest, l.sockets[file] = l.queue, file, owner, interest{true, true}, s
+	s.queue, s.express, s.file, s.owner, s.interest, l.sockets[file] = l.queue, l.express, file, owner, interest{true, true}, s
 	return nil
 }
 
@@ -136,7 +139,17 @@ func (l *loop) run(ctx context.Context) {
 func (l *loop) round(ready []int, buffer []byte) {
 	l.inRound.Lock()
 	defer l.inRound.Unlock()
-	for _, file := range ready {
+	for len(ready) > turnsInARow {
+		l.turns(ready[:turnsInARow], buffer)
+		ready = ready[turnsInARow:]
+		l.turns(l.express.ready(0), buffer)
+		runtime.Gosched()
+	}
+	l.turns(ready, buffer)
+}
+
+func (l *loop) turns(files []int, buffer []byte) {
+	for _, file := range files {
 		l.mu.Lock()
 		s := l.sockets[file]
 		l.mu.Unlock()
@@ -157,5 +170,5 @@ func (l *loop) end() {
 	for _, s := range sockets {
 		s.release()
 	}
-	_ = unix.Close(l.queue.file) // it holds nothing
+	_, _ = unix.Close(l.queue.file), unix.Close(l.express.file) // they hold nothing
 }

@@ -17,7 +17,7 @@ func newQueue() (*queue, error) {
 	return &queue{file: file}, err
 }
 
-func (q *queue) add(file int) error { return q.change(file, interest{true, true}) }
+func (q *queue) add(file int, to interest) error { return q.change(file, to) }
 
 func (q *queue) change(file int, to interest) error {
 	flags := map[bool]uint16{true: unix.EV_ADD | unix.EV_ENABLE, false: unix.EV_ADD | unix.EV_DISABLE}
@@ -28,8 +28,7 @@ func (q *queue) change(file int, to interest) error {
 	return err
 }
 
-// remove is done by closing the file.
-func (q *queue) remove(int) {}
+func (q *queue) remove(file int) { _ = q.change(file, interest{}) } // it was added
 
 func (q *queue) ready(wait time.Duration) (files []int) {
 	n, _ := unix.Kevent(q.file, nil, q.events[:], new(unix.NsecToTimespec(int64(wait)))) // only a signal makes it fail

@@ -18,12 +18,11 @@ func newQueue() (*queue, error) {
 	return &queue{file: file}, err
 }
 
-// add begins with an interest in both input and room.
-func (q *queue) add(file int) error {
-	return unix.EpollCtl(q.file, unix.EPOLL_CTL_ADD, file, &unix.EpollEvent{Fd: int32(file), Events: unix.EPOLLIN | unix.EPOLLOUT})
-}
+func (q *queue) add(file int, to interest) error { return q.control(unix.EPOLL_CTL_ADD, file, to) }
 
-func (q *queue) change(file int, to interest) error {
+func (q *queue) change(file int, to interest) error { return q.control(unix.EPOLL_CTL_MOD, file, to) }
+
+func (q *queue) control(op, file int, to interest) error {
 	event := unix.EpollEvent{Fd: int32(file)}
 	if to.input {
 		event.Events |= unix.EPOLLIN
@@ -31,7 +30,7 @@ func (q *queue) change(file int, to interest) error {
 	if to.room {
 		event.Events |= unix.EPOLLOUT
 	}
-	return unix.EpollCtl(q.file, unix.EPOLL_CTL_MOD, file, &event)
+	return unix.EpollCtl(q.file, op, file, &event)
 }
 
 func (q *queue) remove(file int) {

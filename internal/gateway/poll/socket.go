@@ -22,15 +22,16 @@ type Socket struct {
 	net.Conn
 
 	// Adopt sets these.
-	queue *queue
-	file  int
-	owner Owner
+	queue, express *queue
+	file           int
+	owner          Owner
 
 	allowance int // the bytes that this turn may still read
 
 	mu       sync.Mutex
 	backlog  []byte // written, and not yet taken by the kernel
 	interest interest
+	hurried  bool // it is in the express queue too
 	ended    bool // only the loop may use the file any more
 }
 
@@ -104,6 +105,24 @@ func (s *Socket) Wake() {
 	s.awaitLocked(true)
 }
 
+// Hurry has an adopted socket's input pass that of others in a long round, or ends that.
+func (s *Socket) Hurry(hurried bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hurryLocked(hurried && !s.ended)
+}
+
+func (s *Socket) hurryLocked(hurried bool) {
+	switch {
+	case hurried == s.hurried:
+	case hurried:
+		s.hurried = s.express.add(s.file, interest{input: true}) == nil // or it waits for its ordinary turn
+	default:
+		s.hurried = false
+		s.express.remove(s.file)
+	}
+}
+
 func (s *Socket) awaitLocked(room bool) {
 	if next := (interest{len(s.backlog) < mostBacklogBytes, room}); next != s.interest && !s.ended {
 		if s.interest = next; s.queue.change(s.file, next) != nil {
@@ -146,6 +165,7 @@ func (s *Socket) turn(buffer []byte) (open bool) {
 func (s *Socket) release() {
 	s.mu.Lock()
 	s.ended, s.backlog = true, nil
+	s.hurryLocked(false)
 	s.queue.remove(s.file)
 	_ = unix.Close(s.file) // nobody is left to tell
 	s.mu.Unlock()

@@ -1,0 +1,32 @@
+package front
+
+import "time"
+
+const (
+	// usualInterval is how often a kubelet renews.
+	usualInterval = 10 * time.Second
+	// A renewal is expected from this part of an interval before it is due, since the last may have come late.
+	earlyPart = 16
+)
+
+// A rhythm tells when a connection's next renewal is due.
+//
+// Nothing shows that a socket holds a renewal until it is read, and reading a flood can take more cores than there are. But a node
+// renews at even intervals, so its socket is hurried from just before the next is due until that has come. See journal/gateway-rhythm.md.
+type rhythm struct {
+	last time.Time
+	next *time.Timer
+}
+
+// Renews says that a renewal has come. It may be called only from Take.
+func (p *Peer) Renews(now time.Time) {
+	r := &p.rhythm
+	interval := min(now.Sub(r.last), usualInterval)
+	r.last = now
+	p.socket.Hurry(false)
+	if wait := interval - interval/earlyPart; r.next == nil {
+		r.next = time.AfterFunc(wait, func() { p.socket.Hurry(true) })
+	} else {
+		r.next.Reset(wait)
+	}
+}
