@@ -32,6 +32,7 @@ func drillCommand() *cobra.Command {
 	}
 	flags := cmd.Flags()
 	addRolloutFlags(cmd, &o.Rollout)
+	flags.BoolVar(&o.Load.Tokens, "tokens", false, "give the nodes tokens in place of certificates")
 	addServerFlags(cmd, &o.Plane.Flags)
 	flags.IntVar(&o.Plane.Gateways, "gateways", 1, "how many gateways to run; with 0, nodes connect to the apiservers")
 	flags.IntVar(&o.Plane.APIServers, "apiservers", 1, "how many apiservers to run")

@@ -37,6 +37,7 @@ func addRolloutFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 	flags.BoolVar(&o.Load.JSON, "send-json", false, "have the nodes speak JSON in place of protobuf")
 	flags.BoolVar(&o.Load.HTTP1, "http1", false, "have the nodes speak HTTP/1.1, with a connection for each call and watch")
 	flags.BoolVar(&o.Load.EventsAPI, "events-api", false, "write Events to events.k8s.io/v1 in place of v1")
+	flags.BoolVar(&o.Load.ReadLeases, "read-leases", false, "have each node get its Lease before it updates it")
 	flags.IntVar(&o.Load.MessageBytes, "message-bytes", 0, "how much random text to add to each Event's message")
 	flags.BoolVar(&o.Load.WatchEvents, "watch-events", true, "watch each namespace's Events at an apiserver, and check that each arrives")
 	flags.StringVar(&o.ProbeCPUs, "probe-cpus", "", "cores for the first 250 nodes alone, whose renewals are then also reported apart")

@@ -48,6 +48,9 @@ func (o *Options) Validate() error {
 // Run plays the drill, with its data and logs in dir.
 func Run(ctx context.Context, o Options, dir string) (_ *Report, err error) {
 	fmt.Fprintf(o.Progress, "Starting a control plane in %s.\n", dir)
+	for i := 0; o.Load.Tokens && i < o.Load.Nodes; i++ {
+		o.Plane.NodesWithTokens = append(o.Plane.NodesWithTokens, o.Load.NodeName(i))
+	}
 	p, err := plane.Start(ctx, o.Plane, dir)
 	if err != nil {
 		return nil, err

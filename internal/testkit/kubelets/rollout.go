@@ -61,7 +61,7 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 		return nil, err
 	}
 	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{
-		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: kit.Fronts(), NodeTLS: kit.NodeTLS,
+		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: kit.Fronts(), NodeCredentials: kit.NodeCredentials,
 	}}
 	fmt.Fprintf(o.Progress, "Registering %d nodes.\n", o.Load.Nodes)
 	if err := nodes.Join(ctx); err != nil {

@@ -48,7 +48,13 @@ type Orders struct {
 	Load       // of the whole fleet
 	Fronts     []string
 	First      int // the number of its first node
-	Identities []rest.TLSClientConfig
+	Identities []Identity
+}
+
+// An Identity has a node's certificate or its token.
+type Identity struct {
+	TLS   rest.TLSClientConfig
+	Token string
 }
 
 // share is the crew's part of the fleet's rates.
@@ -62,7 +68,7 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 	group.SetLimit(joining)
 	for i, identity := range o.Identities {
 		group.Go(func() error {
-			n, err := c.connect(o.nodeName(o.First+i), identity)
+			n, err := c.connect(o.NodeName(o.First+i), identity)
 			if err != nil {
 				return err
 			}

@@ -55,8 +55,10 @@ type Load struct {
 	// Impatient nodes send their next Event without waiting out a refusal's Retry-After, which client-go does.
 	Impatient   bool `json:"impatient"`
 	WatchEvents bool `json:"watch_events"`
+	Tokens      bool `json:"tokens"` // in place of certificates
 
 	// A kubelet has none of these.
+	ReadLeases   bool `json:"read_leases"` // before each renewal
 	JSON         bool `json:"json"`
 	HTTP1        bool `json:"http1"`
 	EventsAPI    bool `json:"events_api"`    // events.k8s.io/v1
@@ -66,16 +68,17 @@ type Load struct {
 // own returns a name that no other part's fleet uses.
 func (l Load) own(name string) string { return strings.TrimPrefix(l.Part+"-"+name, "-") }
 
-func (l Load) nodeName(number int) string { return l.own("node-") + strconv.Itoa(number) }
+// NodeName takes a number from 0 on.
+func (l Load) NodeName(number int) string { return l.own("node-") + strconv.Itoa(number) }
 
 // A Cluster is what the nodes join.
 type Cluster struct {
-	Admin       kubernetes.Interface
-	APIServer   string // the administrator's
-	LeaseStore  *clientv3.Client
-	StorePrefix string
-	Fronts      []string // addresses, over which the nodes spread as behind a load balancer
-	NodeTLS     func(node string) (rest.TLSClientConfig, error)
+	Admin           kubernetes.Interface
+	APIServer       string // the administrator's
+	LeaseStore      *clientv3.Client
+	StorePrefix     string
+	Fronts          []string // addresses, over which the nodes spread as behind a load balancer
+	NodeCredentials func(node string) (files rest.TLSClientConfig, token string, err error)
 }
 
 // A Fleet is the nodes of one drill.
@@ -144,9 +147,9 @@ func (f *Fleet) grantEventsAPI(ctx context.Context) error {
 
 // order has a crew's nodes join.
 func (f *Fleet) order(crew *crewProcess, first int) (err error) {
-	o := Orders{f.Load, f.Fronts, first, make([]rest.TLSClientConfig, min(nodesPerCrew, f.Nodes-first))}
+	o := Orders{f.Load, f.Fronts, first, make([]Identity, min(nodesPerCrew, f.Nodes-first))}
 	for i := range o.Identities {
-		if o.Identities[i], err = f.NodeTLS(f.nodeName(first + i)); err != nil {
+		if o.Identities[i].TLS, o.Identities[i].Token, err = f.NodeCredentials(f.NodeName(first + i)); err != nil {
 			return err
 		}
 	}

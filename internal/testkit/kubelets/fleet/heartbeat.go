@@ -24,8 +24,9 @@ const updateTries = 5
 
 // A heartbeat renews a node's Lease as a kubelet does: it updates the copy that it has, and reads the Lease only after a conflict.
 type heartbeat struct {
-	client coordinationclient.LeaseInterface
-	notes  *notebook
+	client     coordinationclient.LeaseInterface
+	notes      *notebook
+	readsFirst bool // which a kubelet does not
 
 	lease   *coordinationv1.Lease // the last that an answer held
 	inDoubt []time.Time           // the renewals sent since then, which may have been applied
@@ -60,6 +61,11 @@ func (h *heartbeat) run(ctx context.Context, every time.Duration) {
 func (h *heartbeat) update(ctx context.Context, at time.Time) error {
 	ctx, cancel := call(ctx)
 	defer cancel()
+	if h.readsFirst && len(h.inDoubt) == 0 {
+		if err := h.read(ctx); err != nil {
+			return err
+		}
+	}
 	lease := h.lease.DeepCopy()
 	lease.Spec.RenewTime = &metav1.MicroTime{Time: at}
 	stored, err := h.client.Update(ctx, lease, metav1.UpdateOptions{})
@@ -73,12 +79,20 @@ func (h *heartbeat) update(ctx context.Context, at time.Time) error {
 		if len(h.inDoubt) == 0 {
 			h.notes.wrong("the Lease %s had a conflict, though every earlier update had been answered", lease.Name)
 		}
-		if current, err := h.client.Get(ctx, lease.Name, metav1.GetOptions{}); err == nil {
-			h.check(renewed(current))
-			h.lease, h.inDoubt = current, nil // the others named a version that is gone
+		if h.read(ctx) == nil {
+			h.inDoubt = nil // the others named a version that is gone
 		}
 	case !apierrors.IsTooManyRequests(err):
 		h.inDoubt = append(h.inDoubt, at)
+	}
+	return err
+}
+
+func (h *heartbeat) read(ctx context.Context) error {
+	current, err := h.client.Get(ctx, h.lease.Name, metav1.GetOptions{})
+	if err == nil {
+		h.check(renewed(current))
+		h.lease = current
 	}
 	return err
 }

@@ -31,8 +31,8 @@ type node struct {
 	markStored, markSeen atomic.Int64
 }
 
-func (c *Crew) connect(name string, identity rest.TLSClientConfig) (*node, error) {
-	secured, err := rest.TLSConfigFor(&rest.Config{TLSClientConfig: identity})
+func (c *Crew) connect(name string, identity Identity) (*node, error) {
+	secured, err := rest.TLSConfigFor(&rest.Config{TLSClientConfig: identity.TLS})
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +45,9 @@ func (c *Crew) connect(name string, identity rest.TLSClientConfig) (*node, error
 	}
 	n := &node{name: name, load: &c.Load, notes: &c.notes, ledger: ledger{node: name, notes: &c.notes}}
 	client := &http.Client{Transport: transport.NewUserAgentRoundTripper("kubelet/drill", utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: c.dial}))}
+	if identity.Token != "" {
+		client.Transport = transport.NewBearerAuthRoundTripper(identity.Token, client.Transport)
+	}
 	if n.core, err = coreclient.NewForConfigAndClient(config, client); err != nil {
 		return nil, err
 	}
@@ -59,7 +62,7 @@ func (c *Crew) connect(name string, identity rest.TLSClientConfig) (*node, error
 	if err != nil {
 		return nil, err
 	}
-	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), notes: n.notes}
+	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), notes: n.notes, readsFirst: c.ReadLeases}
 	return n, nil
 }
 

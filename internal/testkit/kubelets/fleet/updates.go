@@ -23,7 +23,7 @@ const (
 func (f *Fleet) updateNodes(ctx context.Context) {
 	flow := f.recorder.Flow(NodeUpdates)
 	for pause.For(ctx, updateEvery) {
-		name, now := f.nodeName(rand.IntN(f.Nodes)), time.Now()
+		name, now := f.NodeName(rand.IntN(f.Nodes)), time.Now()
 		flow.Offer(1, 0)
 		patch := fmt.Appendf(nil, `{"metadata":{"annotations":{%q:"%d"}}}`, markAnnotation, now.UnixNano())
 		ctx, cancel := call(ctx)

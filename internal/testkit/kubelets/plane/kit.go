@@ -66,6 +66,7 @@ type Kit struct {
 	dir        string
 	authority  *authority
 	leaseStore storeAccess
+	tokens     map[string]string // by node
 }
 
 func newKit(servers Servers, dir string) (_ *Kit, err error) {
@@ -116,12 +117,6 @@ func (k *Kit) Admin(apiserver Address) (*kubernetes.Clientset, error) {
 		Host: "https://" + apiserver.String(), TLSClientConfig: k.adminTLS(), QPS: -1, DisableCompression: true,
 		ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf},
 	})
-}
-
-// NodeTLS issues a kubelet's certificate.
-func (k *Kit) NodeTLS(node string) (rest.TLSClientConfig, error) {
-	certificate, key, err := k.authority.issue(holder{name: "system:node:" + node, groups: []string{"system:nodes"}})
-	return rest.TLSClientConfig{CAFile: k.authority.file, CertData: certificate, KeyData: key, ServerName: loopback}, err
 }
 
 func (k *Kit) adminTLS() rest.TLSClientConfig {

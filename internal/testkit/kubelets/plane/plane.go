@@ -26,6 +26,7 @@ type Options struct {
 	Flags
 
 	APIServers, Gateways int
+	NodesWithTokens      []string
 	Manifests            []string        // files for `kubectl apply`
 	CPUs                 map[Role]string // lists for taskset
 }
@@ -52,6 +53,9 @@ func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 		return nil, errors.Join(err, p.ports.Close())
 	}
 	storeFlags, err := p.startStore(ctx)
+	if err == nil {
+		err = p.issueTokens(o.NodesWithTokens)
+	}
 	if err == nil {
 		p.leaseStore = leaseAccess(storeFlags)
 		err = p.startAPIServers(ctx, storeFlags)
