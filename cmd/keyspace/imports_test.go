@@ -110,7 +110,8 @@ var mayImport = map[string]string{
 	"clearance":    "upstream",
 	"objects":      "",
 	"store":        "etcdwire pause rpc",
-	"direct":       "clearance objects store topology",
+	"finder":       "objects store upstream",
+	"direct":       "clearance finder topology",
 	"gateway":      "direct front gate room upstream",
 
 	// For tests.

@@ -62,3 +62,29 @@ func (d *directTest) clientGosRecorders(t *testing.T) {
 		}
 	}
 }
+
+// tokens has callers without certificates make Events whose names are generated.
+func (d *directTest) tokens(t *testing.T) {
+	var stored *core.Event
+	way := func(server, token string) string {
+		client := kubernetes.NewForConfigOrDie(&rest.Config{Host: server, BearerToken: token, TLSClientConfig: rest.TLSClientConfig{CAFile: d.admin.CAFile}})
+		return d.way(t, "event", func() (err error) {
+			stored, err = client.CoreV1().Events(shop).Create(t.Context(), newEvent(shop), metav1.CreateOptions{})
+			return err
+		})
+	}
+	shape := func() string {
+		stored.Name, stored.FirstTimestamp, stored.LastTimestamp = stored.Name[:len(stored.Name)-5], metav1.Time{}, metav1.Time{}
+		return describe(stored)
+	}
+	eventually(t, patience, "a direct write with a node's token", func() bool { return way(d.gateway.url, kubeletToken) == "direct" })
+	ours := shape()
+	if got := way(d.plane.apiservers[0], kubeletToken); got != "forwarded" || shape() != ours {
+		t.Errorf("the gateway made %s, and an apiserver %v (%s)", ours, stored, got)
+	}
+	for range 10 {
+		if admin, bad := way(d.gateway.url, adminToken), way(d.gateway.url, kubeletToken+"x"); admin != "forwarded" || bad != "Unauthorized" {
+			t.Fatalf("an administrator's Event: %s. One with a bad token: %s", admin, bad)
+		}
+	}
+}

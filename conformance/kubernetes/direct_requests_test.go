@@ -49,10 +49,14 @@ func (g generator) request() generated {
 	if g.series {
 		r = oneOf(g, r, g.createSeries(), g.patchSeries(), g.updateLease())
 	}
+	if r.method == http.MethodPut && g.IntN(4) == 0 {
+		r.method, r.body = http.MethodGet, nil
+	}
 	r.caller = mostly(g, 16, r.caller, "a", "b", "no group", "no prefix", "no name", "nobody")
-	r.path += mostly(g, 16, oneOf(g, "", "?timeout=10s"), "/", "/status", "?dryRun=All", "?timeout=10s&dryRun=All", "?fieldManager=other", "?timeout=soon", "?fieldValidation=Strict")
+	r.path += mostly(g, 16, oneOf(g, "", "?timeout=10s", "?fieldValidation=Warn&timeout=6s"), "?fieldManager=kubelet", "?fieldManager=a%2Fb", "?fieldValidation=No", "/", "/status", "?dryRun=All", "?timeout=10s&dryRun=All", "?fieldManager=other", "?timeout=soon", "?fieldValidation=Strict")
 	r.header.Set("User-Agent", mostly(g, 24, "kubelet/v1.34.3 (linux/amd64)", "other", "/", "küb", strings.Repeat("k", 200)))
-	r.header.Set("Accept", mostly(g, 24, oneOf(g, "application/vnd.kubernetes.protobuf,application/json", "application/json, */*", "*/*", ""),
+	r.header.Set("Accept", mostly(g, 24, oneOf(g, "application/vnd.kubernetes.protobuf,application/json", "application/json, */*", "*/*", "", "application/vnd.kubernetes.protobuf, application/json"),
+		"*/*, application/vnd.kubernetes.protobuf", "application/json,application/vnd.kubernetes.protobuf",
 		"application/yaml", "text/html", "application/json;as=PartialObjectMetadata;g=meta.k8s.io;v=v1"))
 	r.header.Set(mostly(g, 24, "X-Other", "Impersonate-User", "Impersonate-Group", "Content-Encoding", "Content-Type", "Authorization", "X-Remote-User"), "root")
 	r.body = mostly(g, 32, r.body, nil, r.body[:min(len(r.body), 30)], bytes.Replace(r.body, []byte(`{"kind"`), []byte(`{"unknown":1,"kind"`), 1))
@@ -102,7 +106,7 @@ func (g generator) disturb(m *metav1.ObjectMeta) {
 		func() { m.ResourceVersion = "1" }, func() { m.ResourceVersion = "" }, func() { m.ManagedFields = nil },
 		func() { m.Labels = map[string]string{"app": "web"} }, func() { m.Labels = map[string]string{"not valid": ""} },
 		func() { m.Annotations = map[string]string{"note": "x"} }, func() { m.Finalizers = []string{"example.com/keep"} },
-		func() { m.CreationTimestamp = metav1.Unix(5, 0) }, func() { m.DeletionTimestamp = new(metav1.Unix(5, 0)) },
+		func() { m.CreationTimestamp = metav1.Unix(5, 0) }, func() { m.CreationTimestamp = metav1.Time{} }, func() { m.DeletionTimestamp = new(metav1.Unix(5, 0)) },
 	)()
 }
 

@@ -29,6 +29,8 @@ func TestDirect(t *testing.T) {
 	d := startDirectTest(t)
 	t.Run("SameAsAnAPIServer", d.sameAsAnAPIServer)
 	t.Run("ClientGosRecorders", d.clientGosRecorders)
+	t.Run("Tokens", d.tokens)
+	t.Run("ListsOfOneObjectsEvents", d.listsOfOneObjectsEvents)
 	t.Run("AdmissionDuringAFlood", d.admissionDuringAFlood)
 	t.Run("LateBody", d.lateBody)
 	t.Run("AuditAndEncryptionFiles", d.auditAndEncryptionFiles)

@@ -22,6 +22,9 @@ func (r *handled) proxy(w http.ResponseWriter) {
 		proxy.BufferPool = smallBuffers
 		r.tryToken()
 	}
+	if r.Kind == apicall.List {
+		r.in.URL.RawQuery = r.direct.Narrow(r.in.Context(), r.caller, r.Namespace, r.path, r.query)
+	}
 	proxy.ServeHTTP(w, r.in)
 }
 
@@ -33,7 +36,7 @@ func (r *handled) tryToken() {
 	try := &http.Request{URL: &url.URL{Path: "/api"}, Header: http.Header{"Authorization": r.in.Header["Authorization"], "User-Agent": {"keyspace-gateway"}}}
 	if response, _, err := r.apiservers.Send(try.WithContext(r.in.Context()), apicall.Other, r.caller); err == nil {
 		defer response.Body.Close()
-		r.callers.Answered(r.caller, response.StatusCode)
+		r.callers.Answered(r.caller, response.StatusCode, false)
 		r.caller = r.callers.Of(nil, r.in.Header.Get("Authorization"))
 	}
 }

@@ -19,7 +19,7 @@ import (
 // framedBytes covers all that a framed request holds beside its head, its body and its answer.
 const framedBytes = 4 << 10
 
-// A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events, statuses and watches of callers with certificates,
+// A framed request is served with no goroutine and no http.Request. Those are the plain Leases, Events, statuses and watches of known callers,
 // and nodes' other calls about single objects, which is nearly all that nodes send.
 type framed struct {
 	request
@@ -37,15 +37,15 @@ type framed struct {
 // take is h2's Take. It refuses an Event that its gate has barred before the body is read.
 func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	path, query, _ := strings.Cut(head.URI, "?")
-	if peer.User == nil || !plain(head, path) {
+	if !plain(head, path) {
 		return nil
 	}
 	f := &framed{head: head}
-	if f.sort(h, peer, head.Method, path, query, ""); f.unauthorized() || !upstream.Relays(f.Kind) ||
-		f.Kind == apicall.Other && (!peer.User.Node || !strings.HasPrefix(path, "/api")) {
+	if f.sort(h, peer, head.Method, path, query, h2.Value(head.Fields, "authorization")); !f.caller.Known || f.unauthorized() || !upstream.Relays(f.Kind) ||
+		f.Kind == apicall.Other && (!f.caller.Node || !strings.HasPrefix(path, "/api")) {
 		return nil
 	}
-	if f.Kind == apicall.Lease && f.method != http.MethodGet {
+	if f.renews() {
 		peer.Renews(f.began)
 	}
 	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
@@ -64,7 +64,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 func plain(head h2.Head, path string) bool {
 	for _, field := range head.Fields {
 		switch field.Name {
-		case "accept", "accept-encoding", "content-length", "content-type", "user-agent", "traceparent", "tracestate", "baggage":
+		case "accept", "accept-encoding", "authorization", "content-length", "content-type", "user-agent", "traceparent", "tracestate", "baggage":
 		default:
 			return false
 		}

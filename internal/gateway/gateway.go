@@ -8,6 +8,7 @@
 //	room       bounds the memory that it holds
 //	gate       holds it back, if it is an Event, a node's write of a status, or a node's list or watch on a new connection
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
+//	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
 //
 // The gateway gives a 429 only before a request is sent, or when the store has refused it, so its 429 means that nothing was applied.
@@ -94,7 +95,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	g.apiservers.Probe(ctx, o.Log)
 	var writer *direct.Writer
 	if o.Direct != nil {
-		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers.Servers(), min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
+		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers, min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
 			return nil, err
 		}
 	}

@@ -137,8 +137,9 @@ func TestBadTokensShareNoConnection(t *testing.T) {
 	a := r.apiserver(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Proto, r.RemoteAddr) })
 	c := r.start(a).client(nil)
 	first := c.call("GET", watchPath, "", "Authorization: Bearer good").body
+	second := c.call("GET", watchPath, "", "Authorization: Bearer good").body // which is known by now, and so is relayed
 	c.call("GET", watchPath, "", "Authorization: Bearer bad").want(t, 401)
-	if second := c.call("GET", watchPath, "", "Authorization: Bearer good").body; !strings.HasPrefix(first, "HTTP/2") || second != first {
-		t.Fatalf("a good token's watches came by %s and %s", first, second)
+	if third := c.call("GET", watchPath, "", "Authorization: Bearer good").body; !strings.HasPrefix(first, "HTTP/2") || !strings.HasPrefix(second, "HTTP/2") || third != second {
+		t.Fatalf("a good token's watches came by %s, %s and %s", first, second, third)
 	}
 }

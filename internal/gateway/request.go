@@ -52,19 +52,21 @@ func (r *request) unauthorized() bool {
 	return r.peer.Fault != nil && r.caller.ID == 0 || r.peer.User != nil && r.began.After(r.peer.User.Until)
 }
 
+func (r *request) renews() bool { return r.Kind == apicall.Lease && r.method != http.MethodGet }
+
 // consider finds whether the request may be written directly.
 func (r *request) consider(fields []h2.Field) {
-	r.write, r.writable = r.direct.Takes(r.caller.User, r.method, r.path, r.query, fields)
+	r.write, r.writable = r.direct.Takes(r.caller, r.method, r.path, r.query, fields)
 }
 
 // gate returns where the request needs a seat for its next step, or nil.
 func (r *request) gate() *gate.Gate {
-	switch user := r.peer.User; {
+	switch {
 	case r.Kind == apicall.Event && r.writable:
 		return r.directEvents
 	case r.Kind == apicall.Event:
 		return r.events
-	case user == nil || !user.Node:
+	case !r.caller.Node:
 		return nil
 	case r.Kind == apicall.Status:
 		return r.statuses
@@ -109,7 +111,7 @@ func (r *request) send() {
 	switch {
 	case !r.writable:
 		r.way.forward()
-	case r.direct.Clears(r.caller.User, r.write):
+	case r.direct.Clears(r.write):
 		r.direct.Write(r.write, r.body, r.written)
 	default:
 		r.written(direct.Declined, apicall.Answer{})
@@ -143,9 +145,9 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	query, _ := url.ParseQuery(r.query) // the apiserver also skips the pairs that do not parse
 	served, took := status < 300 && !query.Has("dryRun"), time.Since(sent)
 	r.metrics.served(r.Kind, forwarded, time.Since(r.began))
-	r.callers.Answered(r.caller, status)
+	r.callers.Answered(r.caller, status, r.renews())
 	r.turn.Leave(served)
-	if r.Kind == apicall.Lease && r.method != http.MethodGet && served && from.General {
+	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
 		r.arrivals.LeaseTook(took)

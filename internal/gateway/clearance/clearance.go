@@ -8,8 +8,9 @@
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
 //	files.go       reads the audit policy and the encryption configuration
+//	bearers.go     asks whose each token is
 //
-// There are two exceptions. The list of plugins counts for pluginsFreshness. And the probe only confirms an apiserver's flags and
+// There are three exceptions. The list of plugins counts for pluginsFreshness, and a token for bearerFreshness. And the probe only confirms an apiserver's flags and
 // the files, so it counts until it finds a difference or the apiserver stops answering, even while its shard is down or full.
 package clearance
 

@@ -23,7 +23,7 @@ func (r Resource) withGroup() schema.GroupResource {
 	return schema.GroupResource{Resource: string(r)}
 }
 
-// An Op is a kind of write that the gateway can make for a node.
+// An Op is a kind of request that the gateway can make for a node.
 type Op int
 
 // The ops.
@@ -31,6 +31,7 @@ const (
 	CreateEvent Op = iota
 	PatchEvent
 	UpdateLease // the node's own
+	GetLease    // the same, which some clients read before each renewal
 	// These write Events in the group events.k8s.io, which kubelets do not use.
 	CreateSeries
 	PatchSeries
@@ -46,6 +47,7 @@ var ops = [opCount]struct {
 	CreateEvent:  {Events, "", "create", admissionregistration.Create},
 	PatchEvent:   {Events, "", "patch", admissionregistration.Update},
 	UpdateLease:  {Leases, coordination.GroupName, "update", admissionregistration.Update},
+	GetLease:     {Leases, coordination.GroupName, "get", ""},
 	CreateSeries: {Events, events.GroupName, "create", admissionregistration.Create},
 	PatchSeries:  {Events, events.GroupName, "patch", admissionregistration.Update},
 }

@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/finder"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/store"
@@ -29,6 +30,8 @@ type Options struct {
 // A Writer is safe for concurrent use.
 type Writer struct {
 	Clearance *clearance.Clearance
+	bearers   *clearance.Bearers
+	finder    *finder.Finder // nil unless it writes Events
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
 }
@@ -43,18 +46,32 @@ type table struct {
 func (t *table) key(namespace, name string) string { return t.prefix + namespace + "/" + name }
 
 // Start returns a Writer that works until ctx ends. It remembers up to copyBytes of each resource's objects.
-func Start(ctx context.Context, o Options, apiservers []*upstream.Server, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
+func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
 	d := &Writer{tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
 	for _, resource := range o.Resources {
-		t := &table{o.Cluster.EtcdPrefix + string(resource) + "/", d.unified, newCopies(copyBytes)}
-		if own := o.Cluster.Endpoints(o.Cluster.Owner([]byte(t.prefix))); len(own) > 0 {
-			t.shard = store.Open(ctx, own, o.Trust.ClientTLS(), log)
+		prefix := o.Cluster.EtcdPrefix + string(resource) + "/"
+		endpoints := o.Cluster.Endpoints(o.Cluster.Owner([]byte(prefix)))
+		if len(endpoints) == 0 {
+			endpoints = o.Cluster.Endpoints(nil)
+		}
+		t := &table{prefix, store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), newCopies(copyBytes)}
+		if resource == clearance.Events { // on connections of its own, so that no write waits behind a scan
+			d.finder = finder.New(store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), prefix, apiservers)
 		}
 		d.tables[resource] = t
 	}
+	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
-	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers, Probe: d.probe, Log: log})
+	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Log: log})
 	return d, err
+}
+
+// Narrow is the finder's, for any GET. It needs the evidence for direct writes, which shows that the apiservers read their Events from this store.
+func (d *Writer) Narrow(ctx context.Context, caller identity.Caller, namespace, path, query string) string {
+	if d == nil || !caller.Known || path != "/api/v1/events" && (namespace == "" || path != corePath+namespace+"/events") || !d.Clearance.InForce(clearance.CreateEvent) {
+		return query
+	}
+	return d.finder.Narrow(ctx, caller, namespace, query)
 }
 
 // EventLag is the Lag of the Events' shard.
@@ -67,22 +84,24 @@ func (d *Writer) EventLag() time.Duration {
 
 // A Request is one that may be written directly, as far as its head tells.
 type Request struct {
+	node *identity.User
 	target
-	headers
+	options
 }
 
 // Takes never waits. A nil Writer takes none.
-func (d *Writer) Takes(caller *identity.User, method, path, query string, fields []h2.Field) (r Request, ok bool) {
-	if d == nil || caller == nil || !caller.Node {
+func (d *Writer) Takes(caller identity.Caller, method, path, query string, fields []h2.Field) (r Request, ok bool) {
+	if d == nil {
 		return r, false
 	}
-	if r.target, ok = targetOf(caller.GetName(), method, path); ok {
-		r.headers, ok = plainHeaders(fields)
+	if r.target, ok = targetOf(method, path); !ok || !r.readHeaders(fields) || !r.readQuery(query) || !d.Clearance.InForce(r.op) {
+		return r, false
 	}
-	return r, ok && plainQuery(query) && d.Clears(caller, r)
+	r.node = d.bearers.Node(caller)
+	return r, r.node != nil && r.openTo(r.node.GetName()) && d.Clears(r)
 }
 
-// Clears reports whether a request that was taken may be written now.
-func (d *Writer) Clears(caller *identity.User, r Request) bool {
-	return d.Clearance.Clears(r.op, caller, r.namespace, r.name)
+// Clears reports whether a request that was taken may be served now.
+func (d *Writer) Clears(r Request) bool {
+	return time.Now().Before(r.node.Until) && d.Clearance.Clears(r.op, r.node, r.namespace, r.name)
 }

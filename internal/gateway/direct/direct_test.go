@@ -55,7 +55,7 @@ func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 			events.copies.put("shop/e", store.Copy{Value: created.Value, Revision: 1})
 			d := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}
 			outcome, answer := make(chan Outcome, 1), ""
-			d.Write(Request{target{clearance.PatchEvent, "shop", "e"}, headers{"application/merge-patch+json", "kubelet", true}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
+			d.Write(Request{nil, target{clearance.PatchEvent, "shop", "e"}, options{"application/merge-patch+json", "kubelet", true, 0}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
 				answer = string(a.Body)
 				outcome <- o
 			})
@@ -95,8 +95,10 @@ func TestANodeWritesOnlyItsOwnLease(t *testing.T) {
 		{"system:node:a/status", leases + "a/status", false},
 		{"system:node:a", leasesPath + "kube-system/leases/a", false},
 	} {
-		if _, got := targetOf(c.user, http.MethodPut, c.path); got != c.want {
-			t.Errorf("%s, %s: %t", c.user, c.path, got)
+		for _, method := range []string{http.MethodPut, http.MethodGet} {
+			if found, ok := targetOf(method, c.path); (ok && found.openTo(c.user)) != c.want {
+				t.Errorf("%s, %s %s: not %t", c.user, method, c.path, c.want)
+			}
 		}
 	}
 }

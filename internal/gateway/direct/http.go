@@ -2,6 +2,7 @@ package direct
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,12 +10,12 @@ import (
 	"time"
 
 	core "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/h2"
-	"example.com/keyspace.git/internal/gateway/store"
 )
 
 const (
@@ -29,14 +30,19 @@ type target struct {
 	namespace, name string
 }
 
-// targetOf takes only the paths that client-go writes, and of the Leases only the node's own.
-func targetOf(user, method, path string) (t target, ok bool) {
+// openTo reports whether a user is a node, and for a Lease the one whose that is.
+func (t target) openTo(user string) bool {
 	node, ok := strings.CutPrefix(user, clearance.NodePrefix)
-	if !ok || node == "" {
-		return t, false
-	}
+	return ok && node != "" && (t.op.Resource() == clearance.Events || t.name == node)
+}
+
+// targetOf takes only the paths that client-go writes.
+func targetOf(method, path string) (t target, ok bool) {
 	if name, ok := strings.CutPrefix(path, leasesPath+core.NamespaceNodeLease+"/leases/"); ok {
-		return target{clearance.UpdateLease, core.NamespaceNodeLease, name}, method == http.MethodPut && name == node && !strings.Contains(name, "/")
+		if t = (target{clearance.UpdateLease, core.NamespaceNodeLease, name}); method == http.MethodGet {
+			t.op = clearance.GetLease
+		}
+		return t, (method == http.MethodPut || method == http.MethodGet) && !strings.Contains(name, "/")
 	}
 	create, patch := clearance.CreateEvent, clearance.PatchEvent
 	rest, ok := strings.CutPrefix(path, corePath)
@@ -52,42 +58,59 @@ func targetOf(user, method, path string) (t target, ok bool) {
 	return target{patch, namespace, name}, ok && named && method == http.MethodPatch && name != "" && !strings.Contains(name, "/")
 }
 
-// plainQuery allows only a timeout, and none that is shorter than a call to the store may take. A kubelet's is 10 s.
-func plainQuery(query string) bool {
-	if query == "" {
-		return true
-	}
-	text, ok := strings.CutPrefix(query, "timeout=")
-	timeout, err := time.ParseDuration(text)
-	return ok && err == nil && timeout >= store.Timeout
-}
+// shortestTimeout leaves an apiserver to say what becomes of a request that has hardly any time.
+const shortestTimeout = time.Second
 
-// headers are those that a write depends on.
-type headers struct {
+// options are what a request's headers and query say.
+type options struct {
 	contentType, userAgent string
-	json                   bool // is wanted in the answer
+	json                   bool          // is wanted in the answer
+	timeout                time.Duration // or 0
 }
 
-// plainHeaders reports whether the headers ask for nothing but the object, in protobuf or in JSON.
-func plainHeaders(fields []h2.Field) (h headers, ok bool) {
+// readQuery reports whether a query asks for nothing that needs an apiserver. It must follow readHeaders.
+func (o *options) readQuery(query string) (ok bool) {
+	for pair, last := "", ""; query != ""; {
+		pair, query, _ = strings.Cut(query, "&")
+		name, value, _ := strings.Cut(pair, "=")
+		switch name {
+		case "fieldManager": // which takes the place of the user agent's name
+			o.userAgent, ok = value, value != "" && url.QueryEscape(value) == value
+		case "fieldValidation": // makes no difference, since a body with an unknown field is declined
+			ok = value == metav1.FieldValidationIgnore || value == metav1.FieldValidationWarn || value == metav1.FieldValidationStrict
+		case "timeout":
+			o.timeout, _ = time.ParseDuration(value) // or 0
+			ok = o.timeout >= shortestTimeout && url.QueryEscape(value) == value
+		default:
+			ok = false
+		}
+		if !ok || name <= last { // client-go sorts them, and repeats none
+			return false
+		}
+		last = name
+	}
+	return true
+}
+
+// readHeaders reports whether the headers ask for nothing but the object, in protobuf or in JSON.
+func (o *options) readHeaders(fields []h2.Field) bool {
 	const mostFields = 32
 	for i, field := range fields {
 		name := field.Name
 		if i > mostFields || slices.ContainsFunc(fields[:i], func(f h2.Field) bool { return f.Name == name }) ||
 			strings.HasPrefix(name, "impersonate-") || name == "content-encoding" || name == "upgrade" || name == "origin" || name == "audit-id" {
-			return h, false
+			return false
 		}
 	}
-	h.contentType, h.userAgent = h2.Value(fields, "content-type"), h2.Value(fields, "user-agent")
-	switch h2.Value(fields, "accept") {
-	case runtime.ContentTypeProtobuf, runtime.ContentTypeProtobuf + ", */*", runtime.ContentTypeProtobuf + "," + runtime.ContentTypeJSON:
-		return h, true
-	case runtime.ContentTypeJSON, runtime.ContentTypeJSON + ", */*", "*/*", "":
-		h.json = true
-		return h, true
-	default:
-		return h, false
+	o.contentType, o.userAgent = h2.Value(fields, "content-type"), h2.Value(fields, "user-agent")
+	first, second, several := strings.Cut(h2.Value(fields, "accept"), ",")
+	o.json = first != runtime.ContentTypeProtobuf
+	known := func(mediaType string) bool {
+		return mediaType == runtime.ContentTypeProtobuf || mediaType == runtime.ContentTypeJSON
 	}
+	open := func(mediaType string) bool { return mediaType == "" || mediaType == "*/*" }
+	second = strings.TrimPrefix(second, " ")
+	return known(first) && (known(second) || open(second)) || open(first) && !several
 }
 
 var answers = sync.Pool{New: func() any { return new(apicall.Answer) }}

@@ -36,20 +36,46 @@ type write struct {
 // Write serves a request that Takes has taken, and never waits. It calls done once, which must not wait either. The answer is lent, and only for Answered.
 func (d *Writer) Write(r Request, body []byte, done func(Outcome, apicall.Answer)) {
 	w := &write{Request: r, table: d.tables[r.op.Resource()], body: body, done: done}
+	if 0 < r.timeout && r.timeout < store.Timeout {
+		w.done = within(r.timeout, done)
+	}
+	if r.op.Creates() {
+		w.swap(store.Copy{})
+		return
+	}
+	if w.key = w.table.key(r.namespace, r.name); r.op == clearance.GetLease {
+		w.table.shard.Read(w.key, w.read)
+		return
+	}
 	var old store.Copy
-	if !r.op.Creates() {
-		w.key = w.table.key(r.namespace, r.name)
-		if old, w.remembered = w.table.copies.take(w.key); !w.remembered {
-			w.table.shard.Peek(w.key, w.peeked)
-			return
+	if old, w.remembered = w.table.copies.take(w.key); w.remembered {
+		w.swap(old)
+	} else {
+		w.table.shard.Peek(w.key, w.peeked)
+	}
+}
+
+// within ends a request as Lost if it is not done in time, as an apiserver would.
+func within(timeout time.Duration, done func(Outcome, apicall.Answer)) func(Outcome, apicall.Answer) {
+	late := time.AfterFunc(timeout, func() { done(Lost, apicall.Answer{}) })
+	return func(outcome Outcome, answer apicall.Answer) {
+		if late.Stop() {
+			done(outcome, answer)
 		}
 	}
-	w.swap(old)
+}
+
+func (w *write) read(found store.Copy, err error) {
+	var ok bool
+	if w.result, ok = objects.GetLease(objects.Request{Namespace: w.namespace, Name: w.name}, found.Value); !ok || err != nil {
+		found.Revision = 0
+	}
+	w.settle(found.Revision, err)
 }
 
 func (w *write) peeked(found store.Copy, err error) {
 	if found.Revision == 0 { // only an apiserver's linearizable read may say that the object is missing
-		w.swapped(0, err)
+		w.settle(0, err)
 	} else {
 		w.swap(found)
 	}
@@ -65,16 +91,16 @@ func (w *write) swap(old store.Copy) {
 		w.result, ok = apply(w.op, r, old)
 	}
 	if !ok {
-		w.swapped(0, nil)
+		w.settle(0, nil)
 		return
 	}
 	if w.key == "" {
 		w.key = w.table.key(w.namespace, w.result.Name)
 	}
-	w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.swapped)
+	w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.settle)
 }
 
-func (w *write) swapped(revision int64, err error) {
+func (w *write) settle(revision int64, err error) {
 	switch {
 	case revision > 0:
 		w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision})
@@ -82,7 +108,7 @@ func (w *write) swapped(revision int64, err error) {
 	case err == nil && w.remembered:
 		w.remembered = false
 		w.table.shard.Peek(w.key, w.peeked)
-	case errors.Is(err, store.ErrBusy) && w.op != clearance.UpdateLease:
+	case errors.Is(err, store.ErrBusy) && w.op.Resource() == clearance.Events:
 		w.done(Shed, apicall.Answer{})
 	case err == nil, errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrUnapplied):
 		w.done(Declined, apicall.Answer{})

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ type User struct {
 	Node   bool
 	Until  time.Time  // when the certificate ends, or one that vouches for it
 	Fields []h2.Field // that name the user to an apiserver
+
+	id uint64
 }
 
 // UserOf checks the certificates that a caller has shown. If there are none, it finds neither a user nor a fault.
@@ -47,5 +50,8 @@ func (c *Credentials) UserOf(chain []*x509.Certificate) (*User, error) {
 	}
 	naming := &http.Request{Header: http.Header{}}
 	Standard.Name(naming, named.User)
-	return &User{Info: named.User, Fields: h2.FieldsOf(naming.Header), Node: slices.Contains(named.User.GetGroups(), user.NodesGroup), Until: until}, nil
+	return &User{
+		Info: named.User, Fields: h2.FieldsOf(naming.Header), Node: slices.Contains(named.User.GetGroups(), user.NodesGroup), Until: until,
+		id: maphash.String(seed, named.User.GetName()) | userBit,
+	}, nil
 }

@@ -9,8 +9,10 @@ import (
 	"k8s.io/apimachinery/pkg/api/validate/content"
 	"k8s.io/apimachinery/pkg/api/validation"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	metavalidation "k8s.io/apimachinery/pkg/apis/meta/v1/validation"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/util/uuid"
+	"k8s.io/apiserver/pkg/storage/names"
 )
 
 // CreateEvent takes the POST of a core/v1 Event.
@@ -28,7 +30,13 @@ func (r Request) create(kind *schema.GroupVersionKind, event *corev1.Event, vali
 		return Write{}, false
 	}
 	event.Namespace = r.Namespace
-	bare := metav1.ObjectMeta{Name: event.Name, Namespace: event.Namespace, Annotations: event.Annotations}
+	if prefix := event.GenerateName; prefix != "" {
+		if event.Name != "" || len(prefix) > names.MaxGeneratedNameLength {
+			return Write{}, false
+		}
+		event.Name = names.SimpleNameGenerator.GenerateName(prefix)
+	}
+	bare := metav1.ObjectMeta{Name: event.Name, GenerateName: event.GenerateName, Namespace: event.Namespace, Labels: event.Labels, Annotations: event.Annotations}
 	if !reflect.DeepEqual(&event.ObjectMeta, &bare) || len(content.IsDNS1123Subdomain(event.Name)) > 0 || len(content.IsDNS1123Label(event.Namespace)) > 0 || !valid(event) {
 		return Write{}, false
 	}
@@ -43,10 +51,10 @@ func (r Request) names(stored *metav1.ObjectMeta) bool {
 
 // plain reports whether an Event is a valid one of the kind that has no eventTime. Of those the apiserver asks only that they be well placed.
 func plain(e *corev1.Event) bool {
-	return wellPlaced(e) && e.EventTime.IsZero() && e.Series == nil && e.Related == nil && !odd(e.FirstTimestamp) && !odd(e.LastTimestamp)
+	return wellPlaced(e) && e.EventTime.IsZero() && e.Series == nil && !odd(e.FirstTimestamp) && !odd(e.LastTimestamp)
 }
 
-// wellPlaced reports whether an Event is in its object's namespace, or in the default one if the object has none, and has valid annotations and texts.
+// wellPlaced reports whether an Event is in its object's namespace, or in the default one if the object has none, and has valid labels, annotations and texts.
 func wellPlaced(e *corev1.Event) bool {
 	about := &e.InvolvedObject
 	for _, text := range e.Annotations {
@@ -54,8 +62,10 @@ func wellPlaced(e *corev1.Event) bool {
 			return false
 		}
 	}
-	return refersToObject(about) && (about.Namespace == e.Namespace || about.Namespace == "" && e.Namespace == metav1.NamespaceDefault) &&
+	return refersToObject(about) && (e.Related == nil || refersToObject(e.Related)) &&
+		(about.Namespace == e.Namespace || about.Namespace == "" && e.Namespace == metav1.NamespaceDefault) &&
 		len(validation.ValidateAnnotations(e.Annotations, nil)) == 0 && e.Annotations[corev1.LastAppliedConfigAnnotation] == "" &&
+		len(metavalidation.ValidateLabels(e.Labels, nil)) == 0 &&
 		validTexts(e.Action, e.Message, e.Reason, e.ReportingController, e.ReportingInstance, e.Source.Component, e.Source.Host, e.Type)
 }
 
@@ -79,8 +89,9 @@ func fieldsOf(e *corev1.Event) string {
 		with(true, `"f:involvedObject":{}`).
 		with(!e.LastTimestamp.IsZero(), `"f:lastTimestamp":{}`).
 		with(e.Message != "", `"f:message":{}`).
-		withAnnotations(e.Annotations).
+		withMetadata(&e.ObjectMeta).
 		with(e.Reason != "", `"f:reason":{}`).
+		with(e.Related != nil, `"f:related":{}`).
 		with(e.ReportingController != "", `"f:reportingComponent":{}`).
 		with(e.ReportingInstance != "", `"f:reportingInstance":{}`).
 		with(component && host, `"f:source":{"f:component":{},"f:host":{}}`).

@@ -24,12 +24,20 @@ func (s fieldSet) with(present bool, field string) fieldSet {
 	return append(append(s, ','), field...)
 }
 
-// withAnnotations takes valid names, which need no escapes.
-func (s fieldSet) withAnnotations(annotations map[string]string) fieldSet {
-	if len(annotations) == 0 {
+func (s fieldSet) withMetadata(m *metav1.ObjectMeta) fieldSet {
+	inner := fieldSet(nil).withMap("annotations", m.Annotations).with(m.GenerateName != "", `"f:generateName":{}`).withMap("labels", m.Labels)
+	if inner == nil {
 		return s
 	}
-	return s.with(true, `"f:metadata":{"f:annotations":{".":{},"f:`+strings.Join(slices.Sorted(maps.Keys(annotations)), `":{},"f:`)+`":{}}}`)
+	return s.with(true, `"f:metadata":`+inner.String())
+}
+
+// withMap takes valid keys, which need no escapes.
+func (s fieldSet) withMap(name string, m map[string]string) fieldSet {
+	if len(m) == 0 {
+		return s
+	}
+	return s.with(true, `"f:`+name+`":{".":{},"f:`+strings.Join(slices.Sorted(maps.Keys(m)), `":{},"f:`)+`":{}}`)
 }
 
 func (s fieldSet) String() string { return "{" + string(s[1:]) + "}" }

@@ -93,8 +93,15 @@ func TestEventsAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 				e.Namespace, e.InvolvedObject.Namespace = "default", ""
 			}
 			e.Annotations = oneOf(dice, nil, nil, map[string]string{"a": ""}, map[string]string{"starved_resource": "memory", "Z.example/b": e.Message, "a-b": "<", "a": "1"})
+			e.Labels, e.Related = oneOf(dice, nil, map[string]string{"app": "web", "example.com/A": ""}), oneOf(dice, nil, &e.InvolvedObject)
+			if dice.IntN(4) == 0 {
+				e.Name, e.GenerateName = "", oneOf(dice, "web-", "web.")
+			}
 			got, taken := CreateEvent(requestFor(e, oneOf(dice, asJSON, asProtobuf), nil))
 			want := must(fields.Update(new(corev1.Event), e, "kubelet")).(*corev1.Event)
+			if e.Name == "" && len(got.Name) == len(e.GenerateName)+5 && strings.HasPrefix(got.Name, e.GenerateName) {
+				want.Name = got.Name
+			}
 			if taken {
 				want.UID, want.CreationTimestamp = must(runtime.Decode(scheme.Codecs.UniversalDeserializer(), got.Value)).(*corev1.Event).UID, metav1.Now()
 			}
@@ -107,12 +114,6 @@ func TestEventsAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 				}
 				body, patched := must(json.Marshal(patch)), new(corev1.Event)
 				next, taken := oneOf(dice, PatchEvent, PatchOwnEvent)(requestFor(want, asPatch, body), got.Value)
-				if patch["count"] != nil && want.Count == 0 || patch["lastTimestamp"] != nil && want.LastTimestamp.IsZero() || patch["message"] != nil && want.Message == "" {
-					if taken {
-						t.Fatalf("%s was taken, though it sets a new field of %v", body, want)
-					}
-					continue
-				}
 				got = next
 				must(0, json.Unmarshal(must(strategicpatch.StrategicMergePatch(encode(asJSON, want), body, want)), patched))
 				want = must(fields.Update(want, patched, "kubelet")).(*corev1.Event)
@@ -124,7 +125,8 @@ func TestEventsAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 
 func TestOtherCreatesAreDeclined(t *testing.T) {
 	for name, change := range map[string]func(*corev1.Event){
-		"no name":                     func(e *corev1.Event) { e.Name, e.GenerateName = "", "a" },
+		"no name":                     func(e *corev1.Event) { e.Name = "" },
+		"a bad prefix":                func(e *corev1.Event) { e.Name, e.GenerateName = "", "a/" },
 		"a name that leaves its path": func(e *corev1.Event) { e.Name = "../x" },
 		"another namespace":           func(e *corev1.Event) { e.Namespace = "other" },
 		"an object elsewhere":         func(e *corev1.Event) { e.InvolvedObject.Namespace = "other" },
@@ -210,10 +212,15 @@ func TestRenewalsAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 		dice, fields, stored := rand.New(rand.NewPCG(1, 2)), tracker(leaseKind), usualLease()
 		for range 100 {
 			time.Sleep(time.Microsecond + time.Duration(dice.IntN(2e9)))
+			if dice.IntN(10) == 0 {
+				other, labelled := oneOf(dice, "admin", "zoner"), stored.DeepCopy()
+				metav1.SetMetaDataLabel(&labelled.ObjectMeta, other, fmt.Sprint(dice.Int()))
+				stored = must(fields.Update(stored, labelled, other)).(*coordinationv1.Lease)
+			}
 			sent := renewal(stored)
-			sent.ManagedFields = oneOf(dice, sent.ManagedFields, nil)
+			sent.ManagedFields, sent.UID, sent.CreationTimestamp = oneOf(dice, sent.ManagedFields, nil), oneOf(dice, sent.UID, ""), oneOf(dice, sent.CreationTimestamp, metav1.Time{})
 			got, taken := UpdateLease(requestFor(sent, oneOf(dice, asJSON, asProtobuf), nil), encode(asProtobuf, stored), 7)
-			sent.ResourceVersion = ""
+			sent.ResourceVersion, sent.UID, sent.CreationTimestamp = "", stored.UID, stored.CreationTimestamp
 			stored = must(fields.Update(stored, sent, "kubelet")).(*coordinationv1.Lease)
 			checkWrite(t, got, taken, stored)
 		}

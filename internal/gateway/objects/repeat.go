@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
 )
 
 // PatchEvent takes the patch by which client-go repeats an Event: a new count, time and message.
@@ -22,18 +23,17 @@ func PatchEvent(r Request, stored []byte) (Write, bool) {
 // PatchOwnEvent is PatchEvent for the Value of an earlier Write of that Event, which it need not decode.
 //
 // Every such value has one manager, who has exactly the fields that are set. It is a plain Event if that manager wrote v1.
-// A patch that is taken
-// changes only fields that are set, and leaves them set, so that stays true, and of the manager's entry only the time changes.
+// A patch that is taken leaves its fields set, so that stays true. Unless it sets a new one, only the time changes in the manager's entry.
 func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
 	w := workbenches.Get().(*workbench)
 	defer w.clear()
 	old := objectIn(stored)
 	count, _ := protowire.ConsumeVarint(old.field(eventCount))
 	changes, ok := r.repetition(w, int32(count))
-	event, meta := old, old.field(objectMeta)
+	event, meta, grown := old, old.field(objectMeta), false
 	for _, c := range changes {
 		if c.value != nil {
-			ok = ok && isSet(old.field(c.field), c.field) && isSet(c.value, c.field)
+			ok, grown = ok && isSet(c.value, c.field), grown || !isSet(old.field(c.field), c.field)
 			event = w.with(event, c.field, c.value)
 		}
 	}
@@ -41,6 +41,12 @@ func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
 	if !ok || len(event) > MaxBytes || bytes.Equal(event, old) || string(managed.field(managedManager)) != r.manager() ||
 		string(managed.field(managedVersion)) != eventKind.Version {
 		return Write{}, false
+	}
+	if grown {
+		whole := new(corev1.Event)
+		utilruntime.Must(whole.Unmarshal(event)) // it was made here
+		whole.ManagedFields = r.entries(eventKind, fieldsOf(whole))
+		return newWrite(&eventKind, whole)
 	}
 	meta = w.with(meta, metaManaged, w.with(managed, managedTime, w.time(wholeSeconds(r.Now))))
 	return Write{Name: r.Name, Value: appendStored(nil, stored, w.with(event, objectMeta, meta)), kind: &eventKind}, true

@@ -4,6 +4,7 @@ import (
 	corev1 "k8s.io/api/core/v1"
 	eventsv1 "k8s.io/api/events/v1"
 	"k8s.io/apimachinery/pkg/api/validate/content"
+	"k8s.io/apimachinery/pkg/api/validation"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
@@ -58,7 +59,7 @@ func plainSeries(e *corev1.Event) bool {
 			return false
 		}
 	}
-	return wellPlaced(e) && exact(e.EventTime) && (e.Series == nil || validSeries(e.Series)) && (e.Related == nil || refersToObject(e.Related)) &&
+	return wellPlaced(e) && exact(e.EventTime) && (e.Series == nil || validSeries(e.Series)) && (e.GenerateName == "" || len(validation.NameIsDNSSubdomain(e.GenerateName, true)) == 0) &&
 		(e.Type == corev1.EventTypeNormal || e.Type == corev1.EventTypeWarning) && len(e.Message) <= mostNoteBytes &&
 		len(content.IsLabelKey(e.ReportingController)) == 0 &&
 		e.Source == corev1.EventSource{} && e.FirstTimestamp.IsZero() && e.LastTimestamp.IsZero() && e.Count == 0
@@ -73,7 +74,7 @@ func exact(t metav1.MicroTime) bool { return ordinary(t.Time) && t.Nanosecond()%
 func seriesFieldsOf(e *corev1.Event) string {
 	return make(fieldSet, 0, 256).
 		with(true, `"f:action":{},"f:eventTime":{}`).
-		withAnnotations(e.Annotations).
+		withMetadata(&e.ObjectMeta).
 		with(e.Message != "", `"f:note":{}`).
 		with(true, `"f:reason":{},"f:regarding":{}`).
 		with(e.Related != nil, `"f:related":{}`).

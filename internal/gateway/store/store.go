@@ -60,8 +60,13 @@ type Copy struct {
 }
 
 // Peek gives done a copy that may be stale.
-func (s *Shard) Peek(key string, done func(Copy, error)) {
-	s.call(pb.KV_Range_FullMethodName, rangeOf(key, true), func(reply []byte, err error) {
+func (s *Shard) Peek(key string, done func(Copy, error)) { s.find(rangeOf(key, true), done) }
+
+// Read gives done the present copy.
+func (s *Shard) Read(key string, done func(Copy, error)) { s.find(rangeOf(key, false), done) }
+
+func (s *Shard) find(request []byte, done func(Copy, error)) {
+	s.call(pb.KV_Range_FullMethodName, request, func(reply []byte, err error) {
 		found, _, err := copyIn(reply, err)
 		s.finishers.add(func() { done(found, beforeAnyWrite(err)) })
 	})
@@ -123,13 +128,20 @@ func (s *Shard) swap(key string, expected, lease int64, value []byte, done func(
 	})
 }
 
+// revisionOf returns 0 for a reply that has none.
+func revisionOf(reply []byte) int64 {
+	const headerField, revisionField = 1, 3
+	revision, _ := etcdwire.Int(etcdwire.Bytes(reply, headerField), revisionField)
+	return revision
+}
+
 func swappedAt(reply []byte, failure error) (revision int64, _ error) {
-	const headerField, succeededField, revisionField = 1, 2, 3
+	const succeededField = 2
 	if failure != nil {
 		return 0, failure
 	}
 	succeeded, ok := etcdwire.Int(reply, succeededField)
-	if revision, _ = etcdwire.Int(etcdwire.Bytes(reply, headerField), revisionField); !ok || revision <= 0 {
+	if revision = revisionOf(reply); !ok || revision <= 0 {
 		return 0, etcdwire.ErrMalformed
 	}
 	if succeeded == 0 {

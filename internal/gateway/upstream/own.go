@@ -8,10 +8,16 @@ import (
 	"io"
 	"net/http"
 	"strings"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/identity"
 )
 
 // UserAgent is that of the gateway's own requests.
 const UserAgent = "keyspace-gateway"
+
+// WhoAmI is the path at which an apiserver says whom it takes a caller for.
+const WhoAmI = "/apis/authentication.k8s.io/v1/selfsubjectreviews"
 
 // A StatusError is an answer other than success to one of the gateway's own requests.
 type StatusError struct {
@@ -46,6 +52,22 @@ func (s *Server) Ask(ctx context.Context, method, path, contentType string, body
 	return err
 }
 
+// Review sends a review as a known caller, and decodes the answer into it.
+func (s *Set) Review(ctx context.Context, caller identity.Caller, path string, review any) error {
+	question, err := json.Marshal(review)
+	if err != nil {
+		return err
+	}
+	r := s.servers[0].request(ctx, http.MethodPost, path, string(question)) // Send chooses the host
+	r.Header.Set("Authorization", caller.Authorization)
+	response, _, err := s.Send(r, apicall.Other, caller)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return decode(r, response, review)
+}
+
 func (s *Server) request(ctx context.Context, method, path, body string) *http.Request {
 	r, _ := http.NewRequestWithContext(ctx, method, "https://"+s.Host+path, strings.NewReader(body)) // New has parsed the host
 	r.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {UserAgent}}
@@ -59,11 +81,15 @@ func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err er
 		return 0, err
 	}
 	defer response.Body.Close()
+	return response.StatusCode, decode(r, response, answer)
+}
+
+func decode(r *http.Request, response *http.Response, answer any) error {
 	body, err := io.ReadAll(response.Body)
 	if err = cmp.Or(failureOf(r, response), err); err == nil && answer != nil {
 		err = json.Unmarshal(body, answer)
 	}
-	return response.StatusCode, err
+	return err
 }
 
 func failureOf(r *http.Request, response *http.Response) error {

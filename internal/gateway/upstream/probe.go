@@ -106,7 +106,7 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 func (p *prober) belief(ctx context.Context, t *transports) (identity.ProxyHeaders, error) {
 	ctx, cancel := context.WithTimeout(ctx, beliefTimeout)
 	defer cancel()
-	whoAmI := p.server.request(ctx, http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews", "{}")
+	whoAmI := p.server.request(ctx, http.MethodPost, WhoAmI, "{}")
 	identity.Standard.Name(whoAmI, probeUser)
 	var review authentication.SelfSubjectReview
 	switch status, err := ask(t.proxy.single, whoAmI, &review); {

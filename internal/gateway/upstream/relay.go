@@ -16,7 +16,7 @@ const mostUnbegun = 5
 // Relays reports whether requests of a kind can travel as a Relay.
 func Relays(kind apicall.Kind) bool { return ways[kind].coresPerLoop > 0 }
 
-// A Relay is a request of a caller with a certificate, which travels with no goroutine. None of its methods waits.
+// A Relay is a request of a known caller, which travels with no goroutine. None of its methods waits.
 type Relay struct {
 	Head     h2.Head
 	Body     []byte
@@ -45,12 +45,15 @@ func (s *Set) Start(r *Relay) {
 	}
 	r.owed = true
 	r.Server.owed[r.Kind].Add(1)
-	r.Server.transports.Load().relays[r.Kind].start(r)
+	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
 
 // startOn reports false if none of the connections has room for the request.
 func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
-	believed := r.Server.believes.Load()
+	believed, naming := &identity.Standard, []h2.Field{{Name: "authorization", Value: r.Caller.Authorization}}
+	if r.Caller.User != nil {
+		believed, naming = r.Server.believes.Load(), r.Caller.User.Fields
+	}
 	if believed == nil {
 		(*relayReceiver)(r).Failed(ErrUnsent)
 		return true
@@ -58,14 +61,14 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 	fields := append(make([]h2.Field, 0, 16), h2.Field{Name: ":method", Value: r.Head.Method}, h2.Field{Name: ":scheme", Value: "https"},
 		h2.Field{Name: ":authority", Value: r.Head.Authority}, h2.Field{Name: ":path", Value: r.Head.URI})
 	for _, field := range r.Head.Fields {
-		if !believed.Cover(field.Name) {
+		if !believed.Cover(field.Name) && field.Name != "authorization" {
 			fields = append(fields, field)
 		}
 	}
 	if name := "x-forwarded-for"; !believed.Cover(name) {
 		fields = append(fields, h2.Field{Name: name, Value: r.Address})
 	}
-	fields = append(fields, r.Caller.User.Fields...)
+	fields = append(fields, naming...)
 
 	r.mu.Lock()
 	canceled := r.canceled

@@ -37,12 +37,12 @@ func Window(kind apicall.Kind) int { return ways[kind].window }
 
 // transports are the connections to one apiserver that were made with one reading of the credentials.
 type transports struct {
-	proxy, bare pools                  // with the front proxy's certificate, and with none
-	relays      [apicall.Kinds]clients // with the front proxy's certificate
-	own         http.RoundTripper      // with the kubeconfig's user
+	proxy, bare *pools            // with the front proxy's certificate, and with none
+	own         http.RoundTripper // with the kubeconfig's user
 }
 
 type pools struct {
+	relays [apicall.Kinds]clients
 	shared [apicall.Kinds]*http.Transport // HTTP/2
 	single *http.Transport                // HTTP/1.1, with a connection for each request
 }
@@ -51,19 +51,18 @@ func newTransports(credentials *identity.Credentials, s *Server) (*transports, e
 	own, err := rest.TransportFor(credentials.Own)
 	proxy := credentials.Anonymous.Clone()
 	proxy.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &credentials.Proxy, nil }
-	t := &transports{proxy: newPools(proxy, s), bare: newPools(credentials.Anonymous, s), own: own}
-	for kind := range s.loops {
-		t.relays[kind].dial = func() (*h2.Client, error) { return s.dialClient(s.speaking("h2", proxy), kind) }
-	}
-	return t, err
+	return &transports{proxy: newPools(proxy, s), bare: newPools(credentials.Anonymous, s), own: own}, err
 }
 
-func newPools(config *tls.Config, s *Server) (p pools) {
-	one, two := s.speaking("http/1.1", config), s.speaking("h2", config)
+func newPools(config *tls.Config, s *Server) *pools {
+	p, one, two := new(pools), s.speaking("http/1.1", config), s.speaking("h2", config)
 	one.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	p.single = &http.Transport{
 		DialTLSContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dial(ctx, one) },
 		DisableCompression: true, DisableKeepAlives: true,
+	}
+	for kind := range s.loops {
+		p.relays[kind].dial = func() (*h2.Client, error) { return s.dialClient(two, kind) }
 	}
 	dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dialTwo(ctx, two) }
 	for kind, way := range ways {
@@ -77,11 +76,15 @@ func newPools(config *tls.Config, s *Server) (p pools) {
 	return p
 }
 
-func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Caller) *http.Transport {
-	p := &t.bare
+func (t *transports) poolsOf(caller identity.Caller) *pools {
 	if caller.User != nil {
-		p = &t.proxy
+		return t.proxy
 	}
+	return t.bare
+}
+
+func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Caller) *http.Transport {
+	p := t.poolsOf(caller)
 	if TravelsAlone(r, caller) {
 		return p.single
 	}
@@ -99,9 +102,10 @@ func (t *transports) retire() {
 	if t == nil {
 		return
 	}
-	for kind := range ways {
-		t.relays[kind].retire()
-		t.proxy.shared[kind].CloseIdleConnections()
-		t.bare.shared[kind].CloseIdleConnections()
+	for _, p := range []*pools{t.proxy, t.bare} {
+		for kind := range ways {
+			p.relays[kind].retire()
+			p.shared[kind].CloseIdleConnections()
+		}
 	}
 }
