@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/store"
 )
 
 const (
@@ -127,5 +128,6 @@ func (w *write) reply(revision int64) {
 	}
 	a.Body = w.result.AppendReply(a.Body[:0], revision, w.json)
 	a.Fields = append(a.Fields[:0], h2.Field{Name: "content-type", Value: contentType}, apicall.NoCache, h2.Field{Name: "content-length", Value: strconv.Itoa(len(a.Body))})
+	w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision}) // whoever takes it may overwrite it
 	w.done(Answered, *a)
 }

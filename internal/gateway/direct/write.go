@@ -103,7 +103,6 @@ func (w *write) swap(old store.Copy) {
 func (w *write) settle(revision int64, err error) {
 	switch {
 	case revision > 0:
-		w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision})
 		w.reply(revision)
 	case err == nil && w.remembered:
 		w.remembered = false

@@ -29,10 +29,10 @@ func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
 	return false
 }
 
-// decodePatch reads a patch of the kinds that merge their fields into the object.
-func (r Request) decodePatch(into any) bool {
+// merges reports whether the body is a patch of the kinds that merge their fields into the object.
+func (r Request) merges() bool {
 	kind := types.PatchType(r.ContentType)
-	return (kind == types.StrategicMergePatchType || kind == types.MergePatchType) && decodeJSON(r.Body, into)
+	return kind == types.StrategicMergePatchType || kind == types.MergePatchType
 }
 
 // decodeProtobuf takes only what it would encode again byte for byte, so it drops no field that a later Kubernetes knows.

@@ -259,10 +259,11 @@ func BenchmarkWrite(b *testing.B) {
 	created, _ := CreateEvent(create)
 	patch := requestFor(usualEvent(), asPatch, []byte(`{"count":2,"lastTimestamp":"2027-01-08T10:00:00Z","message":"Back-off restarting failed container web"}`))
 	renew, stored := requestFor(renewal(lease), asProtobuf, nil), encode(asProtobuf, lease)
+	own := bytes.Clone(created.Value)
 	for name, write := range map[string]func() (Write, bool){
 		"create":        func() (Write, bool) { return CreateEvent(create) },
 		"patch":         func() (Write, bool) { return PatchEvent(patch, created.Value) },
-		"patch its own": func() (Write, bool) { return PatchOwnEvent(patch, created.Value) },
+		"patch its own": func() (Write, bool) { return PatchOwnEvent(patch, append(own[:0], created.Value...)) },
 		"renew":         func() (Write, bool) { return UpdateLease(renew, stored, 7) },
 	} {
 		b.Run(name, func(b *testing.B) {

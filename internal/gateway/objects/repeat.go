@@ -17,10 +17,10 @@ func PatchEvent(r Request, stored []byte) (Write, bool) {
 		!plain(&event) || r.soleFields(eventKind, event.ManagedFields) != fieldsOf(&event) {
 		return Write{}, false
 	}
-	return PatchOwnEvent(r, stored)
+	return PatchOwnEvent(r, bytes.Clone(stored))
 }
 
-// PatchOwnEvent is PatchEvent for the Value of an earlier Write of that Event, which it need not decode.
+// PatchOwnEvent is PatchEvent for the Value of an earlier Write of that Event, which it need not decode. It may overwrite that, if it takes the patch.
 //
 // Every such value has one manager, who has exactly the fields that are set. It is a plain Event if that manager wrote v1.
 // A patch that is taken leaves its fields set, so that stays true. Unless it sets a new one, only the time changes in the manager's entry.
@@ -49,7 +49,9 @@ func PatchOwnEvent(r Request, stored []byte) (Write, bool) {
 		return newWrite(&eventKind, whole)
 	}
 	meta = w.with(meta, metaManaged, w.with(managed, managedTime, w.time(wholeSeconds(r.Now))))
-	return Write{Name: r.Name, Value: appendStored(nil, stored, w.with(event, objectMeta, meta)), kind: &eventKind}, true
+	event = w.with(event, objectMeta, meta)
+	patched := w.keep(appendStored(w.bytes, stored, event))
+	return Write{Name: r.Name, Value: append(stored[:0], patched...), kind: &eventKind}, true
 }
 
 func isSet(value message, field protowire.Number) bool {
@@ -64,32 +66,20 @@ type change struct {
 
 // repetition reads a patch.
 func (r Request) repetition(w *workbench, oldCount int32) (changes [3]change, ok bool) {
-	const noText = "\xff" // which JSON cannot give
-	var patch struct {
-		Count         *int32  `json:"count"`
-		LastTimestamp *string `json:"lastTimestamp"`
-		Message       *string `json:"message"`
-
-		count         int32
-		last, message string
-	}
-	patch.count, patch.last, patch.message = oldCount, noText, noText
-	patch.Count, patch.LastTimestamp, patch.Message = &patch.count, &patch.last, &patch.message // so that a null shows
-	if !r.decodePatch(&patch) || patch.Count == nil || patch.LastTimestamp == nil || patch.Message == nil {
-		return changes, false
+	patch, ok := usualRepeat(r.Body)
+	if !ok {
+		patch, ok = anyRepeat(r.Body, oldCount)
 	}
 	if patch.count != oldCount {
 		changes[0] = change{eventCount, w.keep(protowire.AppendVarint(w.bytes, uint64(patch.count)))}
 	}
-	if patch.last != noText {
-		last, err := time.Parse(time.RFC3339, patch.last)
+	if patch.last != nil {
+		last, err := time.Parse(time.RFC3339, string(patch.last))
 		if err != nil || last.IsZero() || odd(metav1.NewTime(last)) {
 			return changes, false
 		}
 		changes[1] = change{eventLast, w.time(metav1.NewTime(last))}
 	}
-	if patch.message != noText {
-		changes[2] = change{eventMessage, w.keep(append(w.bytes, patch.message...))}
-	}
-	return changes, patch.message != ""
+	changes[2] = change{eventMessage, patch.message}
+	return changes, ok && r.merges()
 }

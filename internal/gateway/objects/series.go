@@ -41,7 +41,7 @@ func PatchSeries(r Request, stored []byte) (Write, bool) {
 		Series *corev1.EventSeries `json:"series"`
 	}
 	event := new(corev1.Event)
-	if !r.decodePatch(&patch) || patch.Series == nil || !validSeries(patch.Series) ||
+	if !r.merges() || !decodeJSON(r.Body, &patch) || patch.Series == nil || !validSeries(patch.Series) ||
 		!decodeProtobuf(stored, eventKind, event) || !r.names(&event.ObjectMeta) || event.ResourceVersion != "" ||
 		!plainSeries(event) || r.soleFields(seriesKind, event.ManagedFields) != seriesFieldsOf(event) ||
 		event.Series != nil && event.Series.Count == patch.Series.Count {
