@@ -105,7 +105,7 @@ var mayImport = map[string]string{
 	"gate":         "admission pause",
 	"front":        "identity pause",
 	"poll":         "quick",
-	"h2":           "poll",
+	"h2":           "poll warm",
 	"upstream":     "apicall identity pause",
 	"clearance":    "upstream",
 	"objects":      "",

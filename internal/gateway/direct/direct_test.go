@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -52,7 +53,7 @@ func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 				call.Reply(header, (&etcdwire.KeyValue{Key: []byte("shop/e"), Value: created.Value, Mod: 2}).Append(nil, 2))
 			})
 			events := &table{shard: connect(t, router), copies: newCopies(1 << 20)}
-			events.copies.put("shop/e", store.Copy{Value: created.Value, Revision: 1})
+			events.copies.put("shop/e", store.Copy{Value: bytes.Clone(created.Value), Revision: 1})
 			d := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}
 			outcome, answer := make(chan Outcome, 1), ""
 			d.Write(Request{nil, target{clearance.PatchEvent, "shop", "e"}, options{"application/merge-patch+json", "kubelet", true, 0}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
-const tableBytes = 4 << 10
+const tableBytes, mostLatelyBytes = 4 << 10, 128
 
 // A Field is one header. Its name is in lower case.
 type Field = hpack.HeaderField
@@ -50,6 +50,7 @@ type headerReader struct {
 	decoder   *hpack.Decoder
 	mostBytes int
 	block     *headerBlock // under way
+	lately    [10]string   // the first values of the last block, which the next mostly takes from the decoder's table
 }
 
 func (r *headerReader) init(mostBytes int) {
@@ -85,6 +86,9 @@ func (r *headerReader) add(field Field) {
 	b.bytes += int(field.Size())
 	if b.malformed = b.malformed || b.bytes > r.mostBytes || !b.allows(field); b.malformed {
 		return
+	}
+	if len(b.fields) < len(r.lately) && len(field.Value) <= mostLatelyBytes {
+		r.lately[len(b.fields)] = field.Value
 	}
 	if b.fields = append(b.fields, field); field.IsPseudo() {
 		b.pseudo++

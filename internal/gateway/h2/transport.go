@@ -2,15 +2,18 @@ package h2
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"math"
 	"net"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/net/http2"
 
 	"example.com/keyspace.git/internal/gateway/poll"
+	"example.com/keyspace.git/internal/wire/warm"
 )
 
 const (
@@ -53,8 +56,22 @@ func (t *transport) init(conn net.Conn, socket *poll.Socket, mostHeaderBytes uin
 	queued(t.framer.WriteWindowUpdate(0, connectionWindow-Window))
 }
 
+// warm fetches what parsing will need, while the kernel is asked for the bytes. Among thousands of connections none of it is in a cache.
+func (t *transport) warm() {
+	warm.Object(t)
+	if secured, ok := t.out.conn.(*tls.Conn); ok {
+		warm.Object(secured)
+	}
+	warm.Object(t.framer)
+	warm.Object(t.headers.decoder)
+	for _, value := range t.headers.lately {
+		warm.Memory(unsafe.Pointer(unsafe.StringData(value)), uintptr(len(value)))
+	}
+}
+
 // read passes on the result of parsing each frame that has come whole. Any error that it returns ends the connection.
 func (t *transport) read(buffer []byte, handle func(http2.Frame, error) error) error {
+	t.warm()
 	for rest := t.partial; ; {
 		filled := copy(buffer, rest)
 		n, readErr := t.out.conn.Read(buffer[filled:])
