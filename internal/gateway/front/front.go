@@ -96,7 +96,7 @@ func (s *Server) accept() {
 		case err != nil:
 			s.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRest)
-		case s.connections.Load() >= int64(s.MostConnections):
+		case s.connections.Load() >= int64(s.MostConnections) && !s.places.dropOldest():
 			_ = conn.Close() // nothing was written
 		default:
 			s.connections.Add(1)

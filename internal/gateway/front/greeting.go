@@ -23,8 +23,8 @@ type greeting struct {
 	over   <-chan struct{}
 	begun  bool // it has answered its peer
 
-	placed bool          // which the places' lock guards
-	called chan struct{} // while it waits
+	placed bool       // which the places' lock guards
+	called chan error // while it waits
 }
 
 func (g *greeting) enter() error {
@@ -39,13 +39,13 @@ func (g *greeting) enter() error {
 	if g.begun {
 		queue, push = &p.begun, p.begun.PushBack
 	}
-	g.called = make(chan struct{})
+	g.called = make(chan error, 1)
 	defer queue.Remove(push(g))
 	p.mu.Unlock()
 	defer p.mu.Lock()
 	select {
-	case <-g.called:
-		return nil
+	case err := <-g.called:
+		return err
 	case <-g.over:
 		return context.Canceled
 	}
@@ -64,9 +64,19 @@ func (g *greeting) leave() {
 		if queue.Len() > 0 {
 			next := queue.Remove(queue.Front()).(*greeting)
 			next.placed = true
-			close(next.called)
+			next.called <- nil
 			return
 		}
 	}
 	p.free++
+}
+
+// dropOldest ends the handshake that has waited longest to begin, if there is one. Its node has most likely dialled again.
+func (p *places) dropOldest() (dropped bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if dropped = p.fresh.Len() > 0; dropped {
+		p.fresh.Remove(p.fresh.Back()).(*greeting).called <- context.Canceled
+	}
+	return dropped
 }

@@ -16,7 +16,7 @@ func TestHandshakesThatHaveBegunComeFirstAndThenTheNewest(t *testing.T) {
 		}
 		impatient, giveUp := context.WithCancel(t.Context())
 		var order []int
-		for i, g := range []*greeting{{}, {begun: true}, {over: impatient.Done()}, {begun: true}, {}} {
+		for i, g := range []*greeting{{}, {}, {begun: true}, {over: impatient.Done()}, {begun: true}, {}} {
 			go func() {
 				g.places = p
 				if g.enter() == nil {
@@ -27,10 +27,11 @@ func TestHandshakesThatHaveBegunComeFirstAndThenTheNewest(t *testing.T) {
 			synctest.Wait()
 		}
 		giveUp()
+		p.dropOldest()
 		synctest.Wait()
 		first.leave()
 		synctest.Wait()
-		if !slices.Equal(order, []int{1, 3, 4, 0}) || p.free != 1 {
+		if !slices.Equal(order, []int{2, 4, 5, 1}) || p.free != 1 {
 			t.Errorf("they came in the order %v, and left %d places", order, p.free)
 		}
 	})
