@@ -26,8 +26,6 @@ const (
 	turnsInARow = 32
 	// A loop that has found several sockets ready begins its next round no sooner than this, so that they share one wake-up.
 	shortestRound = 500 * time.Microsecond
-	// longestWait is how soon a loop notices that it should end.
-	longestWait = time.Second
 )
 
 // An Owner uses a Socket. Its methods run on one loop, and must not wait.
@@ -46,6 +44,7 @@ type Loops struct {
 
 type loop struct {
 	queue, express *queue // of all its sockets, and of those that are hurried
+	bell           *bell
 	inRound        sync.Mutex
 	lag            atomic.Int64
 
@@ -57,16 +56,24 @@ type loop struct {
 func Start(ctx context.Context, count int) (*Loops, error) {
 	loops := new(Loops)
 	for range count {
-		queue, err := newQueue()
-		express, expressErr := newQueue()
-		if err := errors.Join(err, expressErr); err != nil {
+		l, err := newLoop()
+		if err != nil {
 			return nil, fmt.Errorf("poll sockets: %w", err)
 		}
-		l := &loop{queue: queue, express: express, sockets: map[int]*Socket{}}
 		loops.all = append(loops.all, l)
 		go l.run(ctx)
 	}
 	return loops, nil
+}
+
+func newLoop() (*loop, error) {
+	queue, err := newQueue()
+	express, expressErr := newQueue()
+	if err := errors.Join(err, expressErr); err != nil {
+		return nil, err
+	}
+	bell, err := newBell(queue)
+	return &loop{queue: queue, express: express, bell: bell, sockets: map[int]*Socket{}}, err
 }
 
 // Adopt takes a socket away from Go's own poller, and gives its owner turns. After an error the socket is closed, and the owner gets no call.
@@ -118,12 +125,13 @@ func (ls *Loops) AwaitRounds() {
 
 func (l *loop) run(ctx context.Context) {
 	defer l.end()
+	context.AfterFunc(ctx, func() { _ = l.bell.file.Close() }) // it holds nothing
 	buffer := make([]byte, BufferBytes)
 	for ctx.Err() == nil {
-		ready := l.queue.ready(0)
+		ready := l.queue.ready()
 		if len(ready) == 0 {
 			l.lag.Store(0)
-			ready = l.queue.ready(longestWait)
+			ready = l.bell.await()
 		}
 		began := time.Now()
 		l.round(ready, buffer)
@@ -142,7 +150,7 @@ func (l *loop) round(ready []int, buffer []byte) {
 	for len(ready) > turnsInARow {
 		l.turns(ready[:turnsInARow], buffer)
 		ready = ready[turnsInARow:]
-		l.turns(l.express.ready(0), buffer)
+		l.turns(l.express.ready(), buffer)
 		runtime.Gosched()
 	}
 	l.turns(ready, buffer)

@@ -4,7 +4,6 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"time"
 )
 
 func must[T any](v T, err error) T {
@@ -25,7 +24,7 @@ func (reader) Closed() {}
 
 func TestAHurriedSocketPassesALongRound(t *testing.T) {
 	const count = 4 * turnsInARow
-	l := &loop{queue: must(newQueue()), express: must(newQueue()), sockets: map[int]*Socket{}}
+	l := must(newLoop())
 	defer l.end()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
@@ -49,7 +48,7 @@ func TestAHurriedSocketPassesALongRound(t *testing.T) {
 		for _, peer := range peers {
 			must(peer.Write([]byte{0}))
 		}
-		for len(l.queue.ready(time.Second)) < count {
+		for len(l.bell.await()) < count {
 		}
 		order = nil
 		l.round(files, buffer)

@@ -1,7 +1,7 @@
 package poll
 
 import (
-	"time"
+	"errors"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +17,13 @@ func newQueue() (*queue, error) {
 	return &queue{file: file}, err
 }
 
+func pollable(file int) error {
+	if err := unix.SetNonblock(file, true); !errors.Is(err, unix.ENOTTY) { // which a kqueue says after it has taken the flag
+		return err
+	}
+	return nil
+}
+
 func (q *queue) add(file int, to interest) error { return q.change(file, to) }
 
 func (q *queue) change(file int, to interest) error {
@@ -30,8 +37,8 @@ func (q *queue) change(file int, to interest) error {
 
 func (q *queue) remove(file int) { _ = q.change(file, interest{}) } // it was added
 
-func (q *queue) ready(wait time.Duration) (files []int) {
-	n, _ := unix.Kevent(q.file, nil, q.events[:], new(unix.NsecToTimespec(int64(wait)))) // only a signal makes it fail
+func (q *queue) ready() (files []int) {
+	n, _ := unix.Kevent(q.file, nil, q.events[:], new(unix.Timespec)) // only a signal makes it fail
 	for i := range n {
 		files = append(files, int(q.events[i].Ident))
 	}

@@ -1,8 +1,6 @@
 package poll
 
 import (
-	"time"
-
 	"golang.org/x/sys/unix"
 )
 
@@ -17,6 +15,9 @@ func newQueue() (*queue, error) {
 	file, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	return &queue{file: file}, err
 }
+
+// pollable has os.NewFile give a queue to Go's poller.
+func pollable(file int) error { return unix.SetNonblock(file, true) }
 
 func (q *queue) add(file int, to interest) error { return q.control(unix.EPOLL_CTL_ADD, file, to) }
 
@@ -38,8 +39,8 @@ func (q *queue) remove(file int) {
 }
 
 // ready returns a list that the next call overwrites.
-func (q *queue) ready(wait time.Duration) []int {
-	n, _ := unix.EpollWait(q.file, q.events[:], int(wait.Milliseconds())) // only a signal makes it fail
+func (q *queue) ready() []int {
+	n, _ := unix.EpollWait(q.file, q.events[:], 0) // only a signal makes it fail
 	for i := range n {
 		q.files[i] = int(q.events[i].Fd)
 	}
