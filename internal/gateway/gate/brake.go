@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// brakeLag is well above lagAllowance, so a gate has lost its seats before refusals are held back.
-	brakeLag = 3 * lagAllowance
+	// brakeLag is below lagAllowance, so that the cores go to storing Events before they go to refusing them.
+	brakeLag = lagAllowance / 2
 	// At each measurement the longest hold grows by a step, or loses a part.
 	holdStep, holdPart = 40 * time.Millisecond, 400
 	longestHold        = 6 * time.Second

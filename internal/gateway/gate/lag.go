@@ -13,8 +13,8 @@ const MostSeats = mostSeats
 
 const (
 	lagEvery = 5 * time.Millisecond
-	// lagAllowance is how long a request may wait before the gateway reads it.
-	lagAllowance = 4 * time.Millisecond
+	// lagAllowance is how long a request may wait before the gateway reads it. A renewal that is due does not wait that long.
+	lagAllowance = 16 * time.Millisecond
 
 	// Only a lag that stands for this many measurements counts. That of a single stall passes by itself.
 	standingLags = 4

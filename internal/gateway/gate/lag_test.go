@@ -19,7 +19,7 @@ func TestRefusalsAreHeldOnlyAfterALag(t *testing.T) {
 		}
 		return mean
 	}
-	calm, lagging, later := meanHoldAfter(time.Minute, lagAllowance), meanHoldAfter(time.Minute, time.Second), meanHoldAfter(15*time.Second, 0)
+	calm, lagging, later := meanHoldAfter(time.Minute, brakeLag), meanHoldAfter(time.Minute, time.Second), meanHoldAfter(15*time.Second, 0)
 	if calm != 0 || lagging < 2*time.Second || lagging > 4*time.Second || later != 0 {
 		t.Errorf("refusals were held for %v, then %v, and then %v", calm, lagging, later)
 	}
