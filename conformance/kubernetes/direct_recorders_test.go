@@ -88,3 +88,12 @@ func (d *directTest) tokens(t *testing.T) {
 		}
 	}
 }
+
+func (d *directTest) readOfALease(t *testing.T) {
+	eventually(t, patience, "a direct read of a node's Lease", func() bool {
+		return d.way(t, "lease", func() error {
+			_, err := d.node.CoordinationV1().Leases(core.NamespaceNodeLease).Get(t.Context(), directNode, metav1.GetOptions{})
+			return err
+		}) == "direct"
+	})
+}

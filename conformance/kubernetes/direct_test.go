@@ -27,6 +27,7 @@ import (
 // is added to clearance.Compared once this has passed with its kube-apiserver first on the PATH.
 func TestDirect(t *testing.T) {
 	d := startDirectTest(t)
+	t.Run("ReadOfALease", d.readOfALease)
 	t.Run("SameAsAnAPIServer", d.sameAsAnAPIServer)
 	t.Run("ClientGosRecorders", d.clientGosRecorders)
 	t.Run("Tokens", d.tokens)

@@ -133,7 +133,7 @@ func (i *inspector) checkPermission(ctx context.Context, op Op) error {
 	if !op.Creates() {
 		about.Name = name
 	}
-	if op == UpdateLease {
+	if op.Resource() == Leases {
 		about.Namespace = core.NamespaceNodeLease
 	}
 	review := authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
