@@ -25,6 +25,9 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the drill's own watcher of their Leases fell behind.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 - [gateway-loops](gateway-loops.md): A few loops serve all nodes, and take the whole flood.
+- [gateway-rhythm](gateway-rhythm.md): A node's socket is read first when its renewal is due.
+- [what-clients-send](what-clients-send.md): Tokens, reads of Leases and more shapes are served directly, and a real kubelet was run.
+- [describing-in-a-flood](describing-in-a-flood.md): The gateway tells an apiserver where one object's Events are.
 - [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.
 
 ## etcd's API

@@ -71,7 +71,8 @@ type options struct {
 
 // readQuery reports whether a query asks for nothing that needs an apiserver. It must follow readHeaders.
 func (o *options) readQuery(query string) (ok bool) {
-	for pair, last := "", ""; query != ""; {
+	for last := ""; query != ""; {
+		var pair string
 		pair, query, _ = strings.Cut(query, "&")
 		name, value, _ := strings.Cut(pair, "=")
 		switch name {
