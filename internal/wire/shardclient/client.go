@@ -26,8 +26,8 @@ const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
 
-	// The housekeeper's ticks: while writes wait to be sent, while all wait for their answers, and while there are none.
-	busyTick, answersTick, idleTick = 5 * time.Millisecond, 25 * time.Millisecond, 100 * time.Millisecond
+	// The housekeeper's ticks. A router has many Clients of a wide shard, so theirs are slower.
+	busyTick, wideTick, idleTick = 5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
 )
 
 // Options configure a Client.
@@ -212,22 +212,14 @@ func (c *Client) keepHouse() {
 			c.complainLocked(now)
 			c.refreshDictionariesLocked(now)
 			rests = c.restIfUnusedLocked(now)
-			tick := c.nextTickLocked()
-			c.ticking = tick == busyTick
-			timer.Reset(pause.ToBeat(tick))
+			if c.ticking = c.writer.HasWork(); !c.ticking {
+				timer.Reset(pause.ToBeat(idleTick))
+			} else if c.focus.wanted {
+				timer.Reset(pause.ToBeat(wideTick))
+			} else {
+				timer.Reset(pause.ToBeat(busyTick))
+			}
 		})
-	}
-}
-
-// nextTickLocked is slower for a group that is one of many.
-func (c *Client) nextTickLocked() time.Duration {
-	switch {
-	case !c.writer.HasWork():
-		return idleTick
-	case c.focus.on != nil && !c.writer.Waiting():
-		return answersTick
-	default:
-		return busyTick
 	}
 }
 
