@@ -58,19 +58,22 @@ func TestStripedLeadersFailAndNoWriteDoes(t *testing.T) {
 
 // Routers of so many bulk stripes hang up on followers, as all stripes do on the ordering group's.
 func TestLeadersOfManyStripesFailAndNoWriteDoes(t *testing.T) {
-	play(t, layout{shard: "events", stripes: 6, rate: 100}, func(s *stage) {
-		time.Sleep(5 * time.Second) // for them to hang up
-		for i, m := range []mishap{killed, paused, paused} {
-			old := s.groups()[s.stripes-2+i][0]
-			s.seamlessly(func() {
-				mend := m.begin(s, old)
-				s.awaitSuccessor(old)
-				s.serves()
-				mend()
-				s.WaitReady()
+	t.Parallel()
+	for i, m := range []mishap{paused, killed} {
+		t.Run(m.name, func(t *testing.T) {
+			play(t, layout{shard: "events", stripes: 6, rate: 100, long: i > 0}, func(s *stage) {
+				time.Sleep(5 * time.Second) // for them to hang up
+				groups := s.groups()
+				s.seamlessly(func() {
+					for _, old := range []string{groups[s.dice.IntN(s.stripes)][0], groups[s.stripes][0]} {
+						defer m.begin(s, old)()
+						s.awaitSuccessor(old)
+						s.serves()
+					}
+				})
 			})
-		}
-	})
+		})
+	}
 }
 
 func TestStripedGroupsLoseTheirMajority(t *testing.T) {
