@@ -4,12 +4,13 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
-	// A wave of permits costs each holder a probe of its clients. So waves are this far apart for each holder, up to the time for which the group gathers.
+	// A wave of permits costs each holder a probe of its clients. So waves are this far apart for each holder, up to the time for which the group gathers, or more if they are slow.
 	waveGapEach = 500 * time.Microsecond
 	// While reads wait, waves go on. So a floor above a silent holder's permits spares what the others have sent since.
 	refreshEvery = 20 * time.Millisecond
@@ -45,6 +46,7 @@ type permits struct {
 	reads   []heldRead // oldest first
 
 	waveAt, tickAt, tickedAt time.Duration
+	heldFor                  time.Duration // the last read that went on
 	silences                 silences
 	revision                 int64          // the highest in a Release
 	void                     shardapi.Stamp // no read goes on until the floor is above this
@@ -64,6 +66,7 @@ func (s silences) doublings(now time.Duration) int {
 // A heldRead waits until every holder has released a permit that is later than after.
 type heldRead struct {
 	after shardapi.Stamp
+	since time.Duration
 	done  func(ok bool)
 }
 
@@ -124,7 +127,7 @@ func (p *Proposer) readAfterReleases(n *consensus.Node, calls int, now time.Dura
 	default:
 		n.Read(half)
 	}
-	p.permits.reads = append(p.permits.reads, heldRead{p.recalls.issued, half})
+	p.permits.reads = append(p.permits.reads, heldRead{p.recalls.issued, now, half})
 	p.tickPermits(n, now)
 }
 
@@ -187,6 +190,7 @@ func (p *Proposer) tickPermits(n *consensus.Node, now time.Duration) {
 			p.sendWave(now)
 			return
 		}
+		k.heldFor = now - k.reads[0].since
 		p.passRead(n, k.reads[0].done, now)
 	}
 }
@@ -221,7 +225,7 @@ func (p *Proposer) sendWave(now time.Duration) {
 	k := p.permits
 	takes := func(r *Router) bool { return len(r.holding.unheard) < mostUnheard }
 	needed := slices.ContainsFunc(k.holders, func(r *Router) bool { return takes(r) && r.holding.given <= k.reads[len(k.reads)-1].after })
-	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, p.policy.GatherFor+p.gatherer.longer); {
+	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, max(p.policy.GatherFor+p.gatherer.longer, topology.GapAfter(k.heldFor))); {
 	case needed && now >= due || now >= k.waveAt+refreshEvery:
 		stamp := p.recalls.issue(now)
 		k.waveAt = now

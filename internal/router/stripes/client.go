@@ -88,6 +88,7 @@ type Client struct {
 
 	bytes, budgetBytes atomic.Int64 // of all stripes
 	itemBytes          atomic.Int64 // about the size of a listed key-value
+	settledIn          atomic.Int64 // the last round's time
 	calm               calm
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
@@ -101,7 +102,8 @@ func New(order Shard, stripes []Shard, gap func() time.Duration) *Client {
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
-	c.running.Go(func() { c.settler.RunPaced(c.ctx, gap, mostSettling, c.askToSettle) })
+	paced := func() time.Duration { return max(gap(), topology.GapAfter(time.Duration(c.settledIn.Load()))) }
+	c.running.Go(func() { c.settler.RunPaced(c.ctx, paced, mostSettling, c.askToSettle) })
 	return c
 }
 

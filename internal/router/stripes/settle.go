@@ -17,7 +17,7 @@ import (
 // A stripe need then only have reached its own last change.
 //
 // Reads share that question, in rounds. Each round has the router ping the clients that are writing, and asks each stripe once.
-// So rounds begin gapEach apart for each open write and each stripe, up to the time for which the ordering group gathers.
+// So rounds begin gapEach apart for each open write and each stripe, up to the time for which the ordering group gathers. Slow ones are further apart.
 const (
 	gapEach      = 5 * time.Microsecond
 	mostSettling = 16
@@ -39,9 +39,9 @@ type settlement struct {
 func (c *Client) askToSettle() settlement {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
-	before := c.calm.latest.Load()
+	before, began := c.calm.latest.Load(), time.Now()
 	f, reply := c.readFrontier(ctx, shardclient.Read{Linearizable: true})
-	if reply.Code == shardapi.OK {
+	if c.settledIn.Store(int64(time.Since(began))); reply.Code == shardapi.OK {
 		c.calm.compare(before, &f)
 	} else if reply.Code != shardapi.Restriped {
 		reply.Code = shardapi.NoLeader
