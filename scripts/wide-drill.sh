@@ -86,5 +86,5 @@ for rate in "${@:3}"; do
 	until grep -qs " 3s " "$dir/drill.log" || ! kill -0 $drill; do sleep 0.2; done
 	measure "$rate/s"
 	wait $drill || cat "$dir/drill.log"
-	jq -c '{wrong} + (.flows.events | {offered, stored, refused, unknown, delivered, write_p50_ms, write_p99_ms, delivery_p99_ms})' "$dir/report.json"
+	jq -c '{wrong, get_p50_ms: .flows["event gets"].write_p50_ms} + (.flows.events | {offered, stored, refused, unknown, delivered, write_p50_ms, write_p99_ms, delivery_p99_ms})' "$dir/report.json"
 done
