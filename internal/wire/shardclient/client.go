@@ -77,6 +77,7 @@ type Client struct {
 
 	dictionaries dictionaries
 	inbox        inbox
+	writingUntil atomic.Int64 // see writingFor
 	linearizable atomic.Int64 // reads under way
 
 	mu       sync.Mutex // guards these, and each replica's contact

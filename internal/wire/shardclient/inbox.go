@@ -55,7 +55,9 @@ func (c *Client) emptyInboxLocked(now time.Duration) {
 	in := &c.inbox
 	in.mu.Lock()
 	taken := in.waiting
-	in.waiting, in.spare = in.spare[:0], taken
+	if in.waiting, in.spare = in.spare[:0], taken; in.line != nil && c.options.Docket == nil {
+		c.writingUntil.Store(int64(now + writingFor))
+	}
 	in.mu.Unlock()
 	c.useLocked(now)
 	c.writer.SubmitAll(taken, now)

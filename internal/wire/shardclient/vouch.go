@@ -13,6 +13,7 @@ import (
 const (
 	maxVouchedReads = 4
 	vouchWithin     = 10 * time.Millisecond // of the leader's answer
+	writingFor      = time.Second           // after a client's write, as long as a leader at least recalls its router
 )
 
 // askVouched is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
@@ -48,6 +49,9 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 func (c *Client) worthVouching(routes *routes, reads int64) bool {
 	if d := c.options.Docket; d != nil && c.options.Shard.Whole == nil && d.Keeps() {
 		return false // the leader must ask the holders of permits, and asks its followers meanwhile
+	}
+	if int64(c.now()) < c.writingUntil.Load() {
+		return false // the leader must recall this router, and so asks its followers itself
 	}
 	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= routes.news.Voters/2
 }
