@@ -45,8 +45,18 @@ type caller interface {
 // reaches a shard comes through here. spans is empty for a call with no key.
 func (p *port) admit(from caller, s *shard, verb access.Verb, spans []etcdwire.Span, size int) (claim, error) {
 	peer := from.Peer()
+	ticket, key, allowed := p.classify(peer, verb, spans, size)
+	c := claim{shard: s, verb: verb, key: key, ticket: ticket, peer: peer, trace: from.Trace(), start: time.Now()}
+	if !allowed {
+		c.record(traffic.Denied)
+		return claim{}, rpctypes.ErrGRPCPermissionDenied
+	}
+	return c, nil
+}
+
+// classify applies the rules to a request, and returns the key that they went by.
+func (p *port) classify(peer *rpc.Peer, verb access.Verb, spans []etcdwire.Span, size int) (ticket admission.Ticket, key []byte, allowed bool) {
 	identity := trust.Identity(peer.TLS)
-	var key []byte
 	permitted := true
 	for i := range spans {
 		span := &spans[i]
@@ -60,13 +70,8 @@ func (p *port) admit(from caller, s *shard, verb access.Verb, spans []etcdwire.S
 			key = span.Key
 		}
 	}
-	ticket, allowed := p.rules.Classify(identity, peer.ID, verb, key, size)
-	c := claim{shard: s, verb: verb, key: key, ticket: ticket, peer: peer, trace: from.Trace(), start: time.Now()}
-	if !allowed || !permitted {
-		c.record(traffic.Denied)
-		return claim{}, rpctypes.ErrGRPCPermissionDenied
-	}
-	return c, nil
+	ticket, allowed = p.rules.Classify(identity, peer.ID, verb, key, size)
+	return ticket, key, allowed && permitted
 }
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.

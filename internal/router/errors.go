@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -25,7 +26,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.LeaseExists:      status.Convert(rpctypes.ErrGRPCLeaseExist),
 	shardapi.LeaseTTLTooLarge: status.Convert(rpctypes.ErrGRPCLeaseTTLTooLarge),
 	shardapi.Unknown:          status.Convert(rpctypes.ErrGRPCTimeout),
-	shardapi.Refused:          status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
+	shardapi.Refused:          rpc.TooManyRequests,
 	shardapi.NoSpace:          status.Convert(rpctypes.ErrGRPCNoSpace),
 	shardapi.AlarmedNoSpace:   status.Convert(rpctypes.ErrGRPCNoSpace),
 	shardapi.AlarmedCorrupt:   status.Convert(rpctypes.ErrGRPCCorrupt),

@@ -30,7 +30,14 @@ var getPool warm.Pool[get]
 // A getWay is how gets reach one Raft group.
 type getWay struct {
 	linearizable, serializable *gets.Batcher
-	group                      *shardclient.Client
+	group                      bars
+}
+
+// bars is the part of a group's shardclient.Client that refuses floods.
+type bars interface {
+	Bars(admission.Ticket) (retryAfter time.Duration, barred bool)
+	WouldBar(admission.Ticket) bool
+	CountBarred(t admission.Ticket, requests int)
 }
 
 // serializable is a source whose reads may be stale.
@@ -61,16 +68,20 @@ func linearizableGets(source gets.Source, turns int) *gets.Batcher {
 	return gets.NewBatcher(source, turns)
 }
 
-// startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
-func startGet(call *rpc.Call, c claim) {
-	ways := c.shard.getWays
-	if s := c.shard; s.spares != nil && stripes.Serving(s.client) == s.spares {
+func (s *shard) getWayOf(key []byte) *getWay {
+	ways := s.getWays
+	if s.spares != nil && stripes.Serving(s.client) == s.spares {
 		ways = s.spareWays
 	}
-	way := ways[0]
-	if len(ways) > 1 {
-		way = ways[topology.StripeOf(c.key, len(ways))]
+	if len(ways) == 1 {
+		return &ways[0]
 	}
+	return &ways[topology.StripeOf(key, len(ways))]
+}
+
+// startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
+func startGet(call *rpc.Call, c claim) {
+	way := c.shard.getWayOf(c.key)
 	batcher, beforeSwap := way.linearizable, c.ticket
 	beforeSwap.Step = admission.Get
 	if c.prompt {

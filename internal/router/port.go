@@ -46,7 +46,7 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		priority = netpace.Urgent
 	}
 	server := rpc.NewServer(rpc.ServerOptions{
-		Priority: priority, TLS: config, Hold: p.trust.Hold, Door: door, Files: files, HTTP: p.httpHandler(), Log: p.log,
+		Priority: priority, TLS: config, Hold: p.trust.Hold, Door: door, Screen: p.newScreen, Files: files, HTTP: p.httpHandler(), Log: p.log,
 		MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes, Traces: p.tracer != nil, PollEvery: p.self.Class.Policy().PollEvery,
 	})
 	unary := map[string]func(*rpc.Call){

@@ -90,16 +90,19 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("too many requests: retry after %v", e.RetryAfter)
 }
 
-// hints spreads retry hints, so that clients that were refused together do not return together.
-type hints struct{ phase atomic.Uint32 }
+// Hints spreads retry hints, so that clients that were refused together do not return together.
+type Hints struct{ phase atomic.Uint32 }
 
 // around returns the next of a sequence that covers half to one and a half times d evenly.
-func (h *hints) around(d time.Duration) time.Duration {
+func (h *Hints) around(d time.Duration) time.Duration {
 	const goldenRatio = 0x9e3779b9
 	return d/2 + time.Duration(float64(d)*float64(h.phase.Add(goldenRatio))/(1<<32))
 }
 
-var sharedHints hints
+// Retry returns a time after which to try a request again that was refused for overload.
+func (h *Hints) Retry() time.Duration { return h.around(retryHint) }
+
+var sharedHints Hints
 
 // Hint returns a time after which to retry, whose mean is d.
 func Hint(d time.Duration) time.Duration { return sharedHints.around(d) }

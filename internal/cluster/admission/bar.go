@@ -49,9 +49,27 @@ func (s *bars) of(flow Flow) *bar {
 // refuse reports whether a request's flow is barred, or past its pace if that is to count. If so, it counts the request.
 func (s *bars) refuse(now time.Duration, t Ticket, paced bool) bool {
 	b := s.of(t.Flow)
-	refused := b != nil && (paced && (b.thinning.refuses(now, t) || b.pace.refuses(now, t.Step)) || int64(now) < b.until.Load())
-	if refused {
-		b.asked.Add(int64(t.Cost))
+	switch {
+	case b == nil:
+		return false
+	case paced && (b.thinning.refuses(now, t) || b.pace.refuses(now, t.Step)) || int64(now) < b.until.Load():
+		b.count(now, t, 1)
+		return true
+	default:
+		return false
 	}
-	return refused
+}
+
+// stands reports whether a paced request would be refused.
+func (b *bar) stands(now time.Duration, t Ticket) bool {
+	return int64(now) < b.until.Load() || t.Step != Swap && (b.pace.tooSoon(now) || b.thinning.applies(now, t) && b.thinning.refused.Load() < thinnedTo-1)
+}
+
+// count takes refused requests.
+func (b *bar) count(now time.Duration, t Ticket, requests int) {
+	b.asked.Add(int64(t.Cost * requests))
+	b.pace.note(now, t.Step)
+	if b.thinning.note(now, t); b.thinning.applies(now, t) {
+		b.thinning.refused.Add(uint32(requests))
+	}
 }

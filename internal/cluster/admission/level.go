@@ -66,7 +66,7 @@ type level[T any] struct {
 	overloadedUntil time.Duration
 	heldAt          time.Duration // when an item that had waited for heldWait was last served
 	bars            bars
-	spread          hints // of the bars' ends
+	spread          Hints // of the bars' ends
 
 	period                time.Duration // when the current one began
 	asked, served, weight float64       // the sums of the flows'

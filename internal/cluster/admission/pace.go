@@ -28,12 +28,19 @@ type pace struct {
 	passed       atomic.Int64 // gets and creates, since the level last looked
 }
 
-// refuses reports whether a request comes too soon, and otherwise counts it.
-func (p *pace) refuses(now time.Duration, step Step) bool {
+func (p *pace) note(now time.Duration, step Step) {
 	if step == Get && now-time.Duration(p.gotAt.Load()) > shedEvery {
 		p.gotAt.Store(int64(now))
 	}
-	if step == Swap {
+}
+
+func (p *pace) tooSoon(now time.Duration) bool {
+	return int64(now) < min(p.until.Load(), p.next.Load())
+}
+
+// refuses reports whether a request comes too soon, and otherwise counts it.
+func (p *pace) refuses(now time.Duration, step Step) bool {
+	if p.note(now, step); step == Swap {
 		return false
 	}
 	for int64(now) < p.until.Load() {

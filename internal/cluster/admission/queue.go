@@ -22,7 +22,7 @@ type Queue[T any] struct {
 	levels [Levels]level[T]
 	turn   int64 // the greatest level turn served so far
 	shedAt time.Duration
-	hints  hints
+	hints  Hints
 
 	// Grace, where it is longer than the usual limit, is how long an item may wait.
 	Grace time.Duration
@@ -58,12 +58,26 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 }
 
 // Bars refuses a request if Push has just refused its flow for asking too much, or if the flow is past its pace.
-// Ask it once for each write before Push, and for each get, which is never pushed. It alone needs no lock.
+// Ask it once for each write before Push, and for each get, which is never pushed. It needs no lock.
 func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, barred bool) {
 	if l := &q.levels[t.Level]; t.Step == Get && !l.impatient || !l.bars.refuse(now, t, true) {
 		return 0, false
 	}
 	return q.RetryHint(), true
+}
+
+// WouldBar reports whether Bars would refuse a request, and changes nothing. It needs no lock.
+func (q *Queue[T]) WouldBar(now time.Duration, t Ticket) bool {
+	l := &q.levels[t.Level]
+	b := l.bars.of(t.Flow)
+	return b != nil && (t.Step != Get || l.impatient) && b.stands(now, t)
+}
+
+// CountBarred takes so many requests that were refused on the word of WouldBar. It needs no lock.
+func (q *Queue[T]) CountBarred(now time.Duration, t Ticket, requests int) {
+	if b := q.levels[t.Level].bars.of(t.Flow); b != nil {
+		b.count(now, t, requests)
+	}
 }
 
 // Overload marks a level as overloaded, for an owner that can tell a flood sooner than the queue does.
@@ -80,7 +94,7 @@ func (q *Queue[T]) Swamped(now time.Duration) bool {
 }
 
 // RetryHint returns a time after which to try a refused request again.
-func (q *Queue[T]) RetryHint() time.Duration { return q.hints.around(retryHint) }
+func (q *Queue[T]) RetryHint() time.Duration { return q.hints.Retry() }
 
 // floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
 func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }

@@ -22,18 +22,25 @@ const (
 // A thinning needs no lock. Its times are time.Durations.
 type thinning struct {
 	until, lateAt atomic.Int64
-	late          atomic.Uint32
+	refused       atomic.Uint32 // since one last passed
+}
+
+func (h *thinning) note(now time.Duration, t Ticket) {
+	if t.Late && int64(now) < h.until.Load() && now-time.Duration(h.lateAt.Load()) > lateFor/4 {
+		h.lateAt.Store(int64(now))
+	}
+}
+
+func (h *thinning) applies(now time.Duration, t Ticket) bool {
+	return int64(now) < h.until.Load() && t.Step != Swap && (t.Late || now-time.Duration(h.lateAt.Load()) < lateFor)
 }
 
 func (h *thinning) refuses(now time.Duration, t Ticket) bool {
-	if int64(now) >= h.until.Load() {
+	if h.note(now, t); !h.applies(now, t) {
 		return false
 	}
-	since := now - time.Duration(h.lateAt.Load())
-	if t.Late && since > lateFor/4 {
-		h.lateAt.Store(int64(now))
-	}
-	return t.Step != Swap && (t.Late || since < lateFor) && h.late.Add(1)%thinnedTo != 0
+	refused := h.refused.Load()
+	return refused < thinnedTo-1 || !h.refused.CompareAndSwap(refused, 0)
 }
 
 // thin decides that for a greedy flow which has just offered an item.

@@ -52,7 +52,11 @@ func TestLateRequestsAreNotRefusedWithoutOverload(t *testing.T) {
 	q, ticket := NewQueue[int](), Ticket{Level: Bulk, Flow: 1, Cost: eventCost, Late: true}
 	for now := time.Duration(0); now < 3*time.Second; now += 20 * time.Microsecond {
 		for q.Len() < 5000 { // callers that wait for their answers
+			would := q.WouldBar(now, ticket)
 			_, barred := q.Bars(now, ticket)
+			if would != barred {
+				panic("WouldBar and Bars disagree")
+			}
 			if _, ok := q.Push(now, ticket, 0); barred || !ok {
 				t.Fatalf("refused at %v", now)
 			}

@@ -107,5 +107,11 @@ func (m *Meter) Record(r Request) {
 	if r.Took >= slowAfter {
 		level.slow.note(&r)
 	}
-	m.tenants.sample(&r)
+	m.tenants.sample(&r, 1)
+}
+
+// RecordShed is Record for so many like requests that were shed at once.
+func (m *Meter) RecordShed(r Request, requests int) {
+	m.levels[r.Ticket.Level].requests[r.Verb][r.Outcome].Add(uint64(requests))
+	m.tenants.sample(&r, uint64(requests))
 }

@@ -52,12 +52,13 @@ type tenantSampler struct {
 	counts map[string]*Tenant
 }
 
-func (s *tenantSampler) sample(r *Request) {
+func (s *tenantSampler) sample(r *Request, requests uint64) {
 	weight := 1 + s.requests.Add(1)/exactRequests
 	if rand.Uint64N(weight) != 0 {
 		return
 	}
 	name := tenantOf(r.Key)
+	weight *= requests
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.counts[string(name)]

@@ -22,9 +22,9 @@ const (
 	budgetUnitBytes = 4 << 10
 )
 
-// statusTooManyRequests is the one refusal that etcd's clients know. It is
-// given only for a request that no handler has seen.
-var statusTooManyRequests = status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
+// TooManyRequests is the one refusal that etcd's clients know. A Server
+// itself gives it only for a request that no handler has seen.
+var TooManyRequests = status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
 
 // budget bounds the memory that a server holds for its clients: open calls,
 // their requests, and replies and frames that wait to be sent.

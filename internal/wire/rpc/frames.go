@@ -29,17 +29,25 @@ var (
 	errExcess      error = http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 )
 
-// handleFrame acts on one frame. An error ends the connection.
-func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
+// readFrame acts on one frame, and perhaps on more of the bytes that are next. An error ends the connection.
+func (t *transport) readFrame(h http2.FrameHeader, payload, next []byte) (more int, err error) {
 	if err := t.in.check(h); err != nil {
-		return err
+		return 0, err
 	}
 	if h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation {
 		if err := t.in.decode(h, payload); err != nil || t.in.block.id != 0 {
-			return err
+			return 0, err
+		}
+		if t.refusing.Load() {
+			if more := t.side.(*serverConn).screen(h.StreamID, next); more > 0 {
+				return more, nil
+			}
 		}
 	}
+	return 0, t.handleFrame(h, payload)
+}
 
+func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
 	t.mu.Lock()
 	defer t.unlock()
 	if t.err != nil {
@@ -119,6 +127,12 @@ func (in *inbound) check(h http2.FrameHeader) error {
 
 // decode adds a HEADERS or CONTINUATION frame to in.headers.
 func (in *inbound) decode(h http2.FrameHeader, fragment []byte) error {
+	plain := h.Type == http2.FrameHeaders && h.Flags&^http2.FlagHeadersEndStream == http2.FlagHeadersEndHeaders
+	if plain && in.known.recall(fragment, &in.headers) {
+		in.block.endStream = h.Flags.Has(http2.FlagHeadersEndStream)
+		return nil
+	}
+	defer in.known.learn(fragment, &in.headers, plain)
 	if h.Type == http2.FrameHeaders {
 		in.headers = headers{}
 		in.block.id, in.block.bytes = h.StreamID, 0
@@ -180,10 +194,7 @@ func (t *transport) handleDataLocked(h http2.FrameHeader, payload []byte) error 
 	if err != nil {
 		return err
 	}
-	if t.unackedBytes += len(payload); t.unackedBytes >= connWindow/4 {
-		t.wordsFrameLocked(http2.FrameWindowUpdate, 0, uint32(t.unackedBytes))
-		t.unackedBytes = 0
-	}
+	t.countReceivedLocked(len(payload))
 	endStream := h.Flags.Has(http2.FlagDataEndStream)
 	s, err := t.streamLocked(h.StreamID)
 	if s != nil {
@@ -195,6 +206,13 @@ func (t *transport) handleDataLocked(h http2.FrameHeader, payload []byte) error 
 		return t.countChatterLocked()
 	}
 	return err
+}
+
+func (t *transport) countReceivedLocked(bytes int) {
+	if t.unackedBytes += bytes; t.unackedBytes >= connWindow/4 {
+		t.wordsFrameLocked(http2.FrameWindowUpdate, 0, uint32(t.unackedBytes))
+		t.unackedBytes = 0
+	}
 }
 
 func (t *transport) handleWindowUpdateLocked(id uint32, increment int) error {

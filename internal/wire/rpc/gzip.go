@@ -47,7 +47,7 @@ func (c *Call) inflateBody() bool {
 		if c.body = body; c.t.takesRequestsLocked() {
 			c.accountLocked(len(body))
 		} else {
-			failure = statusTooManyRequests
+			failure = TooManyRequests
 		}
 		c.t.unlock()
 	}

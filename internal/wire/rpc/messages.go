@@ -181,7 +181,7 @@ func (s *stream) beginMessageLocked() (refusal *status.Status) {
 	case s.t.takesRequestsLocked():
 		s.accountLocked(size + messageOverheadBytes)
 	default:
-		return statusTooManyRequests
+		return TooManyRequests
 	}
 	warm.Room(s.message, size)
 	if s.missingBytes = size; s.gzipped {

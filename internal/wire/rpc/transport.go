@@ -76,6 +76,8 @@ type transport struct {
 	// corked holds the writer back while a batch of frames is being handled,
 	// so that the answers to all of them leave together.
 	corked atomic.Bool
+	// refusing says that a server has told a call to retry later, since the last read ended.
+	refusing atomic.Bool
 
 	mu      sync.Mutex // released with unlock, never directly
 	err     error      // once set, there are no streams and no new frames

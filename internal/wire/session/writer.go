@@ -131,9 +131,19 @@ func (w *Writer) Stats(now time.Duration) [admission.Levels]admission.LevelStats
 	return stats
 }
 
-// Bars refuses most writes of a flood, before they are packed or submitted. It alone needs no lock.
+// Bars refuses most writes of a flood, before they are packed or submitted. It needs no lock.
 func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Duration, barred bool) {
 	return w.queue.Bars(now, t)
+}
+
+// WouldBar is that of the queue, and needs no lock.
+func (w *Writer) WouldBar(t admission.Ticket, now time.Duration) bool {
+	return w.queue.WouldBar(now, t)
+}
+
+// CountBarred is that of the queue, and needs no lock.
+func (w *Writer) CountBarred(t admission.Ticket, requests int, now time.Duration) {
+	w.queue.CountBarred(now, t, requests)
 }
 
 // Submit starts a write. packed is nil for one that goes as it is.

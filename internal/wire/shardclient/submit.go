@@ -27,6 +27,14 @@ func (c *Client) Bars(t admission.Ticket) (retryAfter time.Duration, barred bool
 	return c.writer.Bars(t, c.now())
 }
 
+// WouldBar reports whether Bars would refuse a request. Whoever then does so must tell CountBarred.
+func (c *Client) WouldBar(t admission.Ticket) bool { return c.writer.WouldBar(t, c.now()) }
+
+// CountBarred takes so many like requests.
+func (c *Client) CountBarred(t admission.Ticket, requests int) {
+	c.writer.CountBarred(t, requests, c.now())
+}
+
 func (c *Client) heard(line presence.Line, open bool) {
 	c.update(func(now time.Duration) {
 		c.writer.Heard(line, open, now)

@@ -1,0 +1,90 @@
+package router
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/traffic"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// longestRun requests are refused on one look at their flow's bar.
+const longestRun = 64
+
+// A screen is the rpc.Screen of a connection. It refuses what its Raft group's queue would, once the request had been
+// made a call. It counts like requests together, since the counters are shared with the cores that read other connections.
+type screen struct {
+	*port
+	peer    *rpc.Peer
+	request etcdwire.Request
+	hints   admission.Hints
+
+	// The run of like requests that it has refused and not yet counted. first has the sum of their costs.
+	refused int
+	first   traffic.Request
+	shard   *shard
+	group   bars
+}
+
+func (p *port) newScreen(peer *rpc.Peer) rpc.Screen { return &screen{port: p, peer: peer} }
+
+// Refuses implements rpc.Screen.
+func (s *screen) Refuses(method string, body []byte, behind time.Duration) (retryAfter time.Duration, refused bool) {
+	step, ok := s.parse(method, body)
+	if !ok {
+		return 0, false
+	}
+	spans := s.request.Spans()
+	shard, err := s.route("request", spans)
+	verb := heaviestVerb(spans)
+	ticket, key, allowed := s.classify(s.peer, verb, spans, len(body))
+	if err != nil || !allowed || shard.ration != nil || ticket.Level <= admission.Critical || s.answersItself(key) {
+		return 0, false
+	}
+	ticket.Step, ticket.Late = step, behind > admission.LateAfter
+	group, last := shard.getWayOf(key).group, &s.first.Ticket
+	if s.refused == 0 || s.refused == longestRun || group != s.group || verb != s.first.Verb || ticket.Flow != last.Flow || ticket.Level != last.Level || step != last.Step {
+		if !group.WouldBar(ticket) {
+			return 0, false
+		}
+		s.Settle()
+		s.shard, s.group = shard, group
+		s.first = traffic.Request{Verb: verb, Ticket: ticket, Key: append(s.first.Key[:0], key...), Outcome: traffic.Refused}
+	} else {
+		last.Cost += ticket.Cost
+	}
+	s.refused++
+	return s.hints.Retry(), true
+}
+
+// parse reports false for a request that is neither a linearizable get nor a write.
+func (s *screen) parse(method string, body []byte) (step admission.Step, ok bool) {
+	r, op := &s.request, shardapi.OpTxn
+	switch method {
+	case pb.KV_Range_FullMethodName:
+		return admission.Get, r.Parse(shardapi.OpRange, body) == nil && r.Ops[0].IsPlainGet() && !r.Ops[0].Serializable
+	case pb.KV_Put_FullMethodName:
+		op = shardapi.OpPut
+	case pb.KV_Txn_FullMethodName:
+	default:
+		return step, false
+	}
+	if ok = r.Parse(op, body) == nil && !r.ReadOnly(); ok && r.Swaps() {
+		step = admission.Swap
+	}
+	return step, ok
+}
+
+// Settle implements rpc.Screen.
+func (s *screen) Settle() {
+	if s.refused > 0 {
+		s.first.Ticket.Cost /= s.refused
+		s.group.CountBarred(s.first.Ticket, s.refused)
+		s.shard.meter.RecordShed(s.first, s.refused)
+		s.refused = 0
+	}
+}
