@@ -170,6 +170,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [who-gets-in](who-gets-in.md): The gateway was read for what a caller could gain.
 - [a-new-operator](a-new-operator.md): A cluster was set up, healed and restored by the manual alone.
 - [checking-the-catalog-and-the-floor](checking-the-catalog-and-the-floor.md): It ran on the catalog, the floor and healing, with disks that lose unsynced writes.
+- [checking-changes-of-stripes-and-leaps](checking-changes-of-stripes-and-leaps.md): It ran on changes of stripes, the archive, leaps and the gateway, and explains the one record that had not been clean.
 - [code-review](code-review.md): A write, a read and a watch event were followed through the code.
 - [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.

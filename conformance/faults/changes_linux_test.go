@@ -36,15 +36,21 @@ func (y *yard) besideHarm(args ...string) {
 	time.Sleep(time.Duration(500+y.dice.IntN(4000)) * time.Millisecond)
 	if mend(); <-failed {
 		y.note("again", args)
-		for deadline := time.Now().Add(harness.Patience); ; time.Sleep(time.Second) {
-			if out, err := y.Run(y.admin(args...)[1:]...); err == nil {
-				break
-			} else if time.Now().After(deadline) {
-				y.t.Fatal(args, err, out)
-			}
-		}
+		y.insist(args...)
 	}
 	y.ready()
+}
+
+// insist repeats an administrator's command until it succeeds.
+func (y *yard) insist(args ...string) {
+	for deadline := time.Now().Add(harness.Patience); ; time.Sleep(time.Second) {
+		out, err := y.Run(y.admin(args...)[1:]...)
+		if y.note(args, out); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			y.t.Fatal(args, err)
+		}
+	}
 }
 
 // Two machines get the next release, and go back. Then all get it, and it is finalized.

@@ -26,7 +26,6 @@ import (
 	"example.com/keyspace.git/conformance/faults/history"
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
@@ -42,6 +41,8 @@ type yard struct {
 }
 
 type machine struct {
+	number                      int
+	off                         bool // its power has been cut
 	name, address, dir, program string
 	namespace                   string // the pid of a process that holds it
 	host                        *harness.Process
@@ -58,7 +59,7 @@ func newYardOf(t *testing.T, program, shards string, machines []string) *yard {
 		t.Skip("runs with -long and -exec 'unshare -rn'")
 	}
 	y := &yard{t: t, dice: rand.New(rand.NewPCG(*seed, 5)), began: time.Now(), loads: map[string]*workload.Run{}}
-	y.sh("ip link set lo up; ip link add yard type bridge; ip addr add 10.9.0.100/24 dev yard; ip link set yard up")
+	y.sh("ip link set lo up; ip link add yard address 02:00:00:00:01:00 type bridge; ip addr add 10.9.0.100/24 dev yard; ip link set yard up")
 	t.Cleanup(func() {
 		y.sh("ip link del yard; for i in $(seq %d); do ip link del port$i || true; done", len(machines))
 	})
@@ -68,14 +69,10 @@ func newYardOf(t *testing.T, program, shards string, machines []string) *yard {
 	}
 	text := fmt.Sprintf("tls: {dir: %s/certs}\nshards: %s\nmachines:\n", y.Dir, shards)
 	for i := 1; i <= len(machines); i++ {
-		m := &machine{name: fmt.Sprint("m", i), address: fmt.Sprint("10.9.0.", i), dir: filepath.Join(y.Dir, fmt.Sprint("m", i))}
-		holder := exec.CommandContext(t.Context(), "sleep", "1d")
-		holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
-		y.must(holder.Start())
-		t.Cleanup(func() { _ = holder.Wait() }) // the test's end kills it
-		m.namespace, m.program = strconv.Itoa(holder.Process.Pid), m.dir+".program"
-		y.sh("ip link add port%d type veth peer name eth0 netns %s; ip link set port%[1]d master yard up", i, m.namespace)
-		y.in(m, "ip link set lo up; ip addr add %s/24 dev eth0; ip link set eth0 up", m.address)
+		name := fmt.Sprint("m", i)
+		m := &machine{number: i, name: name, address: fmt.Sprint("10.9.0.", i), dir: filepath.Join(y.Dir, name, "keyspace"), program: filepath.Join(y.Dir, name+".program")}
+		y.plugIn(m)
+		y.addDisk(m)
 		y.install(m, program)
 		y.machines = append(y.machines, m)
 		text += fmt.Sprintf("  - {name: %s, address: %s, memory: 8GiB, %s}\n", m.name, m.address, machines[i-1])
@@ -90,7 +87,7 @@ func newYardOf(t *testing.T, program, shards string, machines []string) *yard {
 			if t.Failed() { // with -artifacts, these outlive the test
 				_ = os.CopyFS(filepath.Join(t.ArtifactDir(), m.name), os.DirFS(filepath.Join(m.dir, "logs"))) // it may have been wiped
 			}
-			y.cutPower(m)
+			m.forget()
 		}
 	})
 	for _, m := range y.machines {
@@ -159,6 +156,7 @@ func (y *yard) ready() (status adminapi.Status) {
 
 func (y *yard) boot(m *machine, more ...string) {
 	y.note("boot", m.name, more)
+	y.restorePower(m)
 	m.host = y.Spawn(append([]string{"nsenter", "-n", "-t", m.namespace, m.program, "host", "--config", y.ConfigFile, "--machine", m.name, "--dir", m.dir}, more...)...)
 }
 
@@ -181,12 +179,6 @@ func signalAll(sig syscall.Signal, pids []int) {
 	}
 }
 
-// cutPower loses all that a machine has in memory, apart from unsynced writes.
-func (y *yard) cutPower(m *machine) {
-	m.crash()
-	_ = host.Release(m.dir) // it may have been wiped
-}
-
 func (m *machine) crash() {
 	for pids := m.pids(); len(pids) > 0; pids = m.pids() {
 		signalAll(syscall.SIGKILL, pids)
@@ -205,6 +197,7 @@ func hasFiles(pid int) bool {
 func (y *yard) shutDown(m *machine) {
 	m.host.Signal(syscall.SIGTERM)
 	y.must(m.host.Wait())
+	y.syncDisk(m)
 	y.cutPower(m)
 }
 
@@ -277,7 +270,7 @@ func (y *yard) load(shard, prefix string, o workload.Options) {
 	status := y.ready()
 	s := harness.Shard(status, shard)
 	o.Endpoints, o.Narrow, o.Stripes, o.TLS = s.Endpoints, status.Endpoints, cmp.Or(o.Stripes, s.Stripes), y.tls
-	o.Prefix, o.Renewals, o.Mix, o.Seed = prefix, *rate, workload.Varied, *seed
+	o.Prefix, o.Renewals, o.Mix, o.Seed, o.Impatient = prefix, *rate, workload.Varied, *seed, *impatient
 	load, err := workload.Start(o)
 	y.must(err)
 	y.t.Cleanup(load.Abandon)
@@ -331,15 +324,7 @@ func TestMachinesFail(t *testing.T) {
 		y.boot(m)
 		y.storm(8, slices.DeleteFunc(slices.Clone(y.machines), func(other *machine) bool { return other == m }))
 	}
-	for _, m := range y.machines {
-		signalAll(syscall.SIGSTOP, m.pids())
-	}
-	for _, m := range y.machines {
-		y.cutPower(m)
-	}
-	for _, m := range y.machines {
-		y.boot(m)
-	}
+	y.blackOut()
 	y.ready()
 	y.check()
 }

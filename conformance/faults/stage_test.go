@@ -31,6 +31,7 @@ var (
 	rate      = flag.Int("rate", 300, "renewals a second on the shard under test")
 	floodRate = flag.Int("flood", 2000, "events a second beside them")
 	seed      = flag.Uint64("seed", 1, "decides the requests and the random faults")
+	impatient = flag.Bool("impatient", false, "add clients that give half of their writes up, and keep asking for progress")
 )
 
 // TestMain runs two clusters at a time unless -parallel says otherwise: on a busy machine, one process cannot be
@@ -103,7 +104,7 @@ func newStage(t testing.TB, l layout) *stage {
 		s.WaitReady()
 	}
 	var err error
-	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Stripes: l.stripes, Seed: *seed})
+	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Stripes: l.stripes, Seed: *seed, Impatient: *impatient})
 	s.must(err)
 	t.Cleanup(s.load.Abandon)
 	s.flood()

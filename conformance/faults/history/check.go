@@ -51,6 +51,7 @@ type checker struct {
 	byKey   map[string][]Event // the same, for each key
 	byID    map[int64]Event    // the same, for each write
 	reads   map[string][]Op    // each key's answered, linearizable gets, and the lists that have it as their prefix
+	oldest  []Op               // of those, in the order of sending
 	keys    []string           // of byKey, in order
 	seen    []sighting
 	leased  map[string]bool
@@ -82,6 +83,7 @@ func (h *History) Check() []Violation {
 	}
 	c.readLog(h.Watches[first])
 	c.keys = slices.Sorted(maps.Keys(c.byKey))
+	c.findOldestReads()
 	c.checkWrites()
 	c.checkReplies()
 	c.checkOrder()
@@ -138,11 +140,24 @@ func (c *checker) under(prefix string) []string {
 	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
 }
 
-func (c *checker) checkSettled(op Op, e Event) {
-	for _, read := range c.reads[op.Key] {
-		if read.Sent > op.Returned && read.Revision < e.Revision {
-			c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, read, e)
+// findOldestReads keeps each linearizable read whose revision is below those of all that were sent later.
+func (c *checker) findOldestReads() {
+	reads := slices.Concat(slices.Collect(maps.Values(c.reads))...)
+	slices.SortFunc(reads, func(a, b Op) int { return cmp.Compare(b.Sent, a.Sent) })
+	for _, read := range reads {
+		if n := len(c.oldest); n == 0 || read.Revision < c.oldest[n-1].Revision {
+			read.Saw = nil
+			c.oldest = append(c.oldest, read)
 		}
+	}
+	slices.Reverse(c.oldest)
+}
+
+// checkSettled holds a write in doubt to every later linearizable read, whatever its key.
+func (c *checker) checkSettled(op Op, e Event) {
+	i := sort.Search(len(c.oldest), func(i int) bool { return c.oldest[i].Sent > op.Returned })
+	if i < len(c.oldest) && c.oldest[i].Revision < e.Revision {
+		c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, c.oldest[i], e)
 	}
 }
 

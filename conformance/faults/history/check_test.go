@@ -67,7 +67,7 @@ func TestSoundHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*History){
 		"as it is": func(*History) {},
 		"a write that no read has settled appears": func(h *History) {
-			h.Ops[timedOut].Returned = 100 * ms
+			h.Ops[timedOut].Returned = 1100 * ms
 			applyLast("b", 5)(h)
 		},
 		"a serializable read is stale": func(h *History) {
@@ -103,6 +103,10 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		{"a write to the wrong key", Once, applyLast("c", 5)},
 		{"a refused write appears", NotApplied, applyLast("b", 4)},
 		{"a settled write appears", Settled, applyLast("b", 5)},
+		{"a write appears after a read of another key", Settled, func(h *History) {
+			h.Ops[timedOut].Returned = 100 * ms
+			applyLast("b", 5)(h)
+		}},
 		{"a lost write appears after a read", Settled, func(h *History) {
 			h.Ops[timedOut].Outcome = Lost
 			applyLast("b", 5)(h)

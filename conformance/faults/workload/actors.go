@@ -117,6 +117,21 @@ func (r *Run) writeInHaste(n int) {
 	}
 }
 
+// hurry seeks the deadline that half of its puts miss, and follows each put with a get through any router.
+func (r *Run) hurry(router int, dice *rand.Rand) {
+	client, limit := r.pinned[router], 5*time.Millisecond
+	for n := 0; pause.For(r.stopping, 5*time.Millisecond); n++ {
+		op := r.send(r.ended, time.Duration(dice.Int64N(int64(2*limit))), client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.Prefix, "hurried/", router, "/", n%500), Hasty: true})
+		if r.note(op); op.InDoubt() {
+			limit = min(limit*11/10, 100*time.Millisecond)
+		} else {
+			limit = limit * 10 / 11
+		}
+		r.do(r.pinned[dice.IntN(len(r.pinned))], history.Op{Kind: history.Get, Key: []string{op.Key, op.Key + "/unwritten"}[n%2]})
+		_ = client.RequestProgress(r.stopping) // the router may be down
+	}
+}
+
 // holdLease puts a key on a TTL lease, keeps that alive a few times, and looks until the key is gone.
 func (r *Run) holdLease(n int) {
 	lease := history.Lease{Key: fmt.Sprint(r.Prefix, "ttl/", n)}

@@ -65,6 +65,11 @@ func (r *Run) startMix() {
 	default:
 		r.startActors()
 	}
+	if r.Impatient {
+		for i := range r.pinned {
+			r.spawn(func(dice *rand.Rand) { r.hurry(i, dice) })
+		}
+	}
 }
 
 // fillAndClear deletes a range while its keys are still being written, and lists it afterwards. Every other delete is in haste.

@@ -40,6 +40,8 @@ type Options struct {
 	Mix      Mix
 	Seed     uint64
 	Stripes  int // the shard's, if it has several
+	// Impatient adds a client of each router that gives its writes up within milliseconds, and keeps asking for the whole watch's progress.
+	Impatient bool
 	// KeepHistory leaves compaction to the store, so that other clients' watches may lag as far as it allows.
 	KeepHistory bool
 	// LeftBehind is for keys that a split moves, which ends their watches with a compaction. It returns the
@@ -100,6 +102,7 @@ func (r *Run) connect() (err error) {
 		redial := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: timeout}
 		client, failure := clientv3.New(clientv3.Config{
 			Endpoints: endpoints, TLS: r.TLS, Logger: zap.NewNop(),
+			DialKeepAliveTime: timeout, DialKeepAliveTimeout: timeout, // or an idle watch never learns that its router has lost power
 			DialOptions: []grpc.DialOption{grpc.WithConnectParams(redial)},
 		})
 		if err = errors.Join(err, failure); failure == nil {
