@@ -209,6 +209,27 @@ func TestHealingKeepsStripesOffTheMachinesOfLeases(t *testing.T) {
 	}
 }
 
+func TestHealingBurdensOneMemberOfAStripeAtMost(t *testing.T) {
+	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(53, "[leases, {name: events, stripes: 15}]"))
+	w.run(healAfter)
+	stripes, burdened := w.file().Shard("events").Stripes, map[string]bool{}
+	for i, stripe := range stripes[:4] {
+		w.machine(stripe.Replicas[i%3].Machine.Name).kill()
+	}
+	w.run(healed)
+	w.expectWhole()
+	for id, left := range w.latest.Healing.Left {
+		if w.file().Replica(id) != nil {
+			burdened[left[0]], burdened[w.file().WantedOn(id)] = true, true
+		}
+	}
+	for _, stripe := range stripes {
+		if spared := slices.DeleteFunc(slices.Clone(stripe.Replicas), func(r *topology.Replica) bool { return burdened[r.Machine.Name] }); len(spared) < 2 {
+			t.Errorf("%s has only %d members that go on as before", stripe.Name, len(spared))
+		}
+	}
+}
+
 // pinnedStripes puts four on each of the last nine of 15 machines.
 func pinnedStripes() string {
 	text := "placement:\n"

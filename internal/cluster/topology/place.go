@@ -31,6 +31,7 @@ type tenancy struct {
 	leads             map[*Shard]int // those of them that are first
 	classes           map[Class]int
 	critical, heavy   bool // it has such replicas
+	needed            int  // see markNeeded
 	dead              bool
 	kept              bool // from stripes, if they can do without it
 }
@@ -42,8 +43,9 @@ type placer struct {
 	// evenShare is the most replicas on a machine if they are spread evenly.
 	evenShare int
 	census
-	isNew bool
-	sets  map[*Shard][][]*Machine
+	isNew  bool
+	groups []*group
+	sets   map[*Shard][][]*Machine
 }
 
 // The leader of an ordering group hears of every commit of every stripe. From this many stripes on,
@@ -55,7 +57,7 @@ func (b *builder) place() error {
 	if err != nil {
 		return err
 	}
-	p := placer{on: map[*Machine]*tenancy{}, census: b.census, isNew: b.isNew(), sets: map[*Shard][][]*Machine{}}
+	p := placer{on: map[*Machine]*tenancy{}, groups: b.groups, census: b.census, isNew: b.isNew(), sets: map[*Shard][][]*Machine{}}
 	for _, m := range b.cluster.Machines {
 		p.on[m] = &tenancy{classes: map[Class]int{}, stripes: map[*Shard]int{}, leads: map[*Shard]int{}}
 	}
@@ -141,6 +143,9 @@ func (p *placer) choose(g *group, among []*Machine) (chosen []*Machine) {
 		}
 	}
 	fellows := p.fellows(g, perMachine)
+	if g.running && g.replicas {
+		p.markNeeded()
+	}
 	for range open {
 		var best *Machine
 		var lowest cost
@@ -187,7 +192,7 @@ func (p *placer) placeRest(g *group) {
 }
 
 // A cost ranks a machine for a process. An earlier term outweighs all later ones.
-type cost [9]int
+type cost [10]int
 
 func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int, fellow bool) cost {
 	t := p.on[m]
@@ -213,7 +218,7 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 		if fellow {
 			stranger = 0
 		}
-		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, t.leads[g.whole], t.firsts}
+		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, t.needed, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }
@@ -229,4 +234,22 @@ func (t *tenancy) intrusion(g *group) int {
 		return 1
 	}
 	return 0
+}
+
+// markNeeded counts, for each machine, its replicas' peers that are on dead or busier machines. A group commits at the pace of its
+// majority, so it can spare one member to a new neighbour, and not two.
+func (p *placer) markNeeded() {
+	for _, t := range p.on {
+		t.needed = 0
+	}
+	for _, g := range p.groups {
+		for i := 0; g.replicas && i < len(g.members); i++ {
+			own := p.on[*g.members[i].machine]
+			for _, m := range g.members {
+				if peer := p.on[*m.machine]; own != nil && peer != nil && (peer.dead || peer.replicas > own.replicas) {
+					own.needed++
+				}
+			}
+		}
+	}
 }
