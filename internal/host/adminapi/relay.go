@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/host/adminserver"
 	"example.com/keyspace.git/internal/host/build"
 )
 
@@ -21,6 +20,7 @@ import (
 const (
 	mostAskedDirectly = 128
 	relayBatch        = 48
+	maxRelayBytes     = 64 << 10
 	// A relay that has not accepted its batch within this part of the timeout is passed over.
 	relayPatience = 3
 )
@@ -154,7 +154,7 @@ func (c *Client) relay(ctx context.Context, via *topology.Machine, q Question, b
 // ServeRelay is a supervisor's side of AskAll. It leaves out any address that is not in its file.
 func (c *Client) ServeRelay(w http.ResponseWriter, r *http.Request, file *topology.Cluster) {
 	var request relayRequest
-	if err := adminserver.Decode(r, &request); err != nil || len(request.Addresses) > relayBatch || !slices.Contains([]Question{AskStatus, AskReport, askView}, request.Question) {
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRelayBytes)).Decode(&request); err != nil || len(request.Addresses) > relayBatch || !slices.Contains([]Question{AskStatus, AskReport, askView}, request.Question) {
 		http.Error(w, "a supervisor passes on only a command's own questions", http.StatusBadRequest)
 		return
 	}
