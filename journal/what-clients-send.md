@@ -29,6 +29,10 @@ These are counts, not measurements. So a revoked token can write Events and its 
 The table of known tokens had one slot for each hash. Among 15,000, about 200 would share one, and be strangers in turn for good. It now has rows of eight.
 A token that has renewed a Lease also passes the gates for nodes' statuses and watches, which only certificates did.
 
+The drill's first run with tokens and a killed gateway then showed an older fault: **55 and 90 of about 2,000 renewals timed out,** in two runs. A stranger's request claims one of the few files that are kept for connections of their own.
+A watch kept that claim for its whole life, though it went on a shared connection. So the first thousand watches shut out all other nodes with tokens, renewals and all.
+Every unknown token is now tried first, once, on a few connections that stay open. A good one's request then needs neither a file nor a handshake.
+
 ## A real kubelet
 
 We ran kubelet 1.34.3 through a direct gateway, in namespaces of its own, with a mock runtime whose containers exit at once. It registered, became ready, and ran three pods into CrashLoopBackOff.

@@ -35,13 +35,18 @@ func (r *handled) heldBytes() int64 {
 	}
 }
 
-// fullClaim returns the room that a request needs.
-func (r *handled) fullClaim(fields []h2.Field) room.Claim {
+// waitingBytes is the most that a request holds before its body is read.
+func (r *handled) waitingBytes(fields []h2.Field) int64 {
 	ahead := int64(h2.Window)
 	if r.in.ContentLength >= 0 {
 		ahead = min(ahead, r.in.ContentLength)
 	}
-	claim := r.claim(handledBytes + headBytes(r.in.RequestURI, fields) + r.heldBytes() + ahead)
+	return handledBytes + headBytes(r.in.RequestURI, fields) + ahead
+}
+
+// fullClaim returns the room that a request needs.
+func (r *handled) fullClaim(fields []h2.Field) room.Claim {
+	claim := r.claim(r.waitingBytes(fields) + r.heldBytes())
 	if upstream.TravelsAlone(r.in, r.caller) {
 		claim.Files = 1
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"net/http"
 	"net/http/httputil"
-	"net/url"
 	"sync"
 	"time"
 
@@ -20,25 +19,11 @@ func (r *handled) proxy(w http.ResponseWriter) {
 	proxy := httputil.ReverseProxy{Rewrite: keepUnchanged, Transport: r, ErrorHandler: r.fail, ErrorLog: r.proxyLog, BufferPool: largeBuffers}
 	if r.Kind == apicall.Watch {
 		proxy.BufferPool = smallBuffers
-		r.tryToken()
 	}
 	if r.Kind == apicall.List {
 		r.in.URL.RawQuery = r.direct.Narrow(r.in.Context(), r.caller, r.Namespace, r.path, r.query)
 	}
 	proxy.ServeHTTP(w, r.in)
-}
-
-// tryToken has an apiserver judge a stranger's token, so that its watch need not keep a connection to itself.
-func (r *handled) tryToken() {
-	if r.caller.Known || r.caller.ID == 0 {
-		return
-	}
-	try := &http.Request{URL: &url.URL{Path: "/api"}, Header: http.Header{"Authorization": r.in.Header["Authorization"], "User-Agent": {"keyspace-gateway"}}}
-	if response, _, err := r.apiservers.Send(try.WithContext(r.in.Context()), apicall.Other, r.caller); err == nil {
-		defer response.Body.Close()
-		r.callers.Answered(r.caller, response.StatusCode, false)
-		r.caller = r.callers.Of(nil, r.in.Header.Get("Authorization"))
-	}
 }
 
 // keepUnchanged puts back what a ReverseProxy takes out, and adds the caller's address for the audit log.

@@ -25,6 +25,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	r.sort(h, front.PeerOf(in.Context()), in.Method, in.URL.Path, in.URL.RawQuery, in.Header.Get("Authorization"))
 	r.way = r
 	fields := h2.FieldsOf(in.Header)
+	r.introduce(fields)
 	switch claim := r.fullClaim(fields); {
 	case r.unauthorized():
 		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/gate"
@@ -35,6 +37,7 @@ var (
 // A handler has what all requests share.
 type handler struct {
 	callers                    *identity.Callers
+	introductions              singleflight.Group
 	room                       *room.Room
 	direct                     *direct.Writer // nil without --direct
 	directEvents               *gate.Gate

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/gateway/room"
 )
 
 // tellIdentity answers with all that an apiserver could take a caller's identity from.
@@ -142,4 +144,23 @@ func TestBadTokensShareNoConnection(t *testing.T) {
 	if third := c.call("GET", watchPath, "", "Authorization: Bearer good").body; !strings.HasPrefix(first, "HTTP/2") || !strings.HasPrefix(second, "HTTP/2") || third != second {
 		t.Fatalf("a good token's watches came by %s, %s and %s", first, second, third)
 	}
+}
+
+func TestNewTokensWatchesHoldNoFiles(t *testing.T) {
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery != "" {
+			hang(w, r)
+		}
+	})
+	for files := int64(1 << 30); files > 0; files /= 2 {
+		r.handler.room.Take(room.Claim{Files: files})
+	}
+	r.handler.room.Give(room.Claim{Files: 1})
+	c := r.client(nil)
+	for i := range 3 {
+		token := fmt.Sprint("Authorization: Bearer node-", i)
+		c.open(watchPath, token)
+		c.call("PUT", leasePath, "", token).want(t, 200)
+	}
+	c.call("GET", otherPath, "").want(t, 200)
 }

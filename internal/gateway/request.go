@@ -66,10 +66,10 @@ func (r *request) gate() *gate.Gate {
 		return r.directEvents
 	case r.Kind == apicall.Event:
 		return r.events
-	case !r.caller.Node:
-		return nil
-	case r.Kind == apicall.Status:
+	case r.Kind == apicall.Status && r.caller.Node:
 		return r.statuses
+	case !r.caller.Known || r.caller.User != nil && !r.caller.Node: // a node's token may have yet to renew
+		return nil
 	case (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
 		return r.arrivals
 	default:
@@ -123,6 +123,7 @@ func (r *request) written(outcome direct.Outcome, answer apicall.Answer) {
 	switch outcome {
 	case direct.Answered:
 		r.metrics.served(r.Kind, answered, time.Since(r.began))
+		r.callers.Answered(r.caller, answer.Status, r.renews())
 		r.way.reply(answer)
 	case direct.Shed:
 		r.refuse(shed, apicall.Shed())

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -50,6 +51,20 @@ func (s *Server) Ask(ctx context.Context, method, path, contentType string, body
 	r.Header.Set("Content-Type", contentType)
 	_, err := ask(s.transports.Load().own, r, answer)
 	return err
+}
+
+// Try returns the status with which an apiserver answers a small read with a stranger's token, or 0.
+func (s *Set) Try(caller identity.Caller) (status int) {
+	const patience = 5 * time.Second
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	server := s.choose(apicall.Other, caller, nil)
+	server.owed[apicall.Other].Add(1)
+	defer server.owed[apicall.Other].Add(-1)
+	r := server.request(ctx, http.MethodGet, "/api", "")
+	r.Header.Set("Authorization", caller.Authorization)
+	status, _ = ask(server.transports.Load().trials, r, nil) // the caller's own request will meet the error
+	return status
 }
 
 // Review sends a review as a known caller, and decodes the answer into it.

@@ -35,10 +35,14 @@ var ways = [apicall.Kinds]struct {
 // Window returns the most bytes of an answer that the gateway holds for a caller that does not read it.
 func Window(kind apicall.Kind) int { return ways[kind].window }
 
+// An apiserver tries so many tokens at once.
+const mostTrials = 32
+
 // transports are the connections to one apiserver that were made with one reading of the credentials.
 type transports struct {
 	proxy, bare *pools            // with the front proxy's certificate, and with none
 	own         http.RoundTripper // with the kubeconfig's user
+	trials      *http.Transport   // for Try
 }
 
 type pools struct {
@@ -51,7 +55,12 @@ func newTransports(credentials *identity.Credentials, s *Server) (*transports, e
 	own, err := rest.TransportFor(credentials.Own)
 	proxy := credentials.Anonymous.Clone()
 	proxy.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &credentials.Proxy, nil }
-	return &transports{proxy: newPools(proxy, s), bare: newPools(credentials.Anonymous, s), own: own}, err
+	one := s.speaking("http/1.1", credentials.Anonymous)
+	trials := &http.Transport{
+		DialTLSContext:  func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dial(ctx, one) },
+		MaxConnsPerHost: mostTrials, MaxIdleConnsPerHost: mostTrials,
+	}
+	return &transports{trials: trials, proxy: newPools(proxy, s), bare: newPools(credentials.Anonymous, s), own: own}, err
 }
 
 func newPools(config *tls.Config, s *Server) *pools {
@@ -102,6 +111,7 @@ func (t *transports) retire() {
 	if t == nil {
 		return
 	}
+	t.trials.CloseIdleConnections()
 	for _, p := range []*pools{t.proxy, t.bare} {
 		for kind := range ways {
 			p.relays[kind].retire()

@@ -2,7 +2,7 @@
 //
 // No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
 // an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
-// on a connection that was used before, which none here is.
+// on a connection that was used before, which no caller's is.
 package upstream
 
 import (
