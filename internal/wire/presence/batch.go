@@ -15,6 +15,8 @@ const (
 type Batcher interface {
 	// AfterRead reports false unless the calls of one read are being handed out. It then has then called after the last.
 	AfterRead(then func()) bool
+	// ProbeAgain probes a client that sends a flood, even if a probe is under way. It leaves any other alone.
+	ProbeAgain()
 	// Claim makes the caller the connection's writer, unless it has one. If it reports true, output waits for Serve.
 	Claim() bool
 	// Serve writes what has gathered. It never waits for the client, and leaves to another goroutine what is not begun by the deadline.

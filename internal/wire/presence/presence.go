@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// A Line is a client's connection. It has one probe under way at most.
+// A Line is a client's connection. Its own methods begin no probe while one is under way.
 type Line interface {
 	// Seen returns what the last answer to a probe showed. That holds only for a call that is afterwards found not to be canceled.
 	Seen() Sighting

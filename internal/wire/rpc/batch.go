@@ -21,9 +21,6 @@ func (c *serverConn) AfterRead(then func()) bool {
 func (c *serverConn) Claim() bool {
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	if c.t.polled && c.t.out == nil {
-		c.pingLocked() // so the writes that follow from these answers need not wait for a ping of their own
-	}
 	return !c.t.polled && c.t.claimLocked()
 }
 

@@ -120,7 +120,7 @@ func (p *poller) poll() {
 	p.mu.Unlock()
 
 	p.catchUp() // for a goroutine that is still at work
-	read := make([]*transport, 0, 32)
+	read, sentAt := make([]*transport, 0, 32), time.Now()
 	for l := p.take(round); l != nil; l = p.take(round) {
 		if keep, err := l.read(); keep {
 			read = append(read, l.t)
@@ -128,7 +128,16 @@ func (p *poller) poll() {
 		} else {
 			l.ended <- err
 		}
+		if time.Since(sentAt) >= p.every {
+			p.passOn(read...)
+			read, sentAt = read[:0], time.Now()
+		}
 	}
+	p.passOn(read...)
+}
+
+// passOn does what was put off, and then writes some connections.
+func (p *poller) passOn(read ...*transport) {
 	p.catchUp()
 	for _, t := range read {
 		t.flush()
@@ -163,7 +172,7 @@ func (p *poller) catchUp() {
 
 // read handles all that has arrived, and reports whether the connection is to be polled again.
 func (l *loan) read() (keep bool, err error) {
-	for t := l.t; ; t.in.polledBy.catchUp() {
+	for t := l.t; ; t.in.polledBy.passOn(t) {
 		n, err := t.conn.Read(l.buffer[l.filled:])
 		emptied := l.filled+n < len(l.buffer) && t.quick.Emptied()
 		rest, backlog, violation := t.handleFrames(l.buffer[:l.filled+n])

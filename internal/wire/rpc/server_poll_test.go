@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 func TestOnlyManySlowCallsMakeAConnectionWorthPolling(t *testing.T) {
@@ -101,4 +103,26 @@ func TestAConnectionThatHoldsAPollUpDelaysNoOther(t *testing.T) {
 	begin(t, slow, methodStall, nil, 0)
 	await(t, stall)
 	checkEchoesAtOnce(t, other)
+}
+
+func TestEachOfOverlappingPingsShowsOnlyItsOwnTime(t *testing.T) {
+	server := startPolling(t, nil, nil)
+	c := dialRaw(t, server.address)
+	c.call(1, methodPace, make([]byte, 4*smallReadBytes))
+	call, first, seen := holdAndPing(c, server, 3)
+	defer call.Reply()
+	eventually(t, "polling", call.t.isPolled)
+	between := time.Now()
+	call.conn.ProbeAgain()
+	second := readUntil(c, func(f *http2.PingFrame) bool { return !f.IsAck() }).Data
+	do(c.WritePing(true, first))
+	if await(t, seen); call.conn.Seen().Asked.After(between) {
+		t.Error("the answer to the first ping passed for that to the second")
+	}
+	again := make(chan bool, 1)
+	call.conn.AwaitSeen(func(open bool) { again <- open })
+	do(c.WritePing(true, first), c.WritePing(true, second))
+	if await(t, again); call.conn.Seen().Asked.Before(between) {
+		t.Error("the answer to the second ping was not awaited")
+	}
 }

@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +21,8 @@ type pings struct {
 	last    atomic.Pointer[presence.Sighting]
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
 
-	sent     uint32
-	pingedAt time.Time
+	answered uint32      // the number of the last that was
+	pingedAt []time.Time // of those under way, oldest first
 	givenUp  uint64
 	waiting  []func(open bool)
 }
@@ -49,6 +51,18 @@ func (c *serverConn) Probe() {
 		c.t.mu.Lock()
 		c.pingLocked()
 		c.t.unlock()
+	}
+}
+
+// mostPings may be under way on a polled connection. A flood's round trips are long, and nobody should wait for two in a row.
+const mostPings = 16
+
+// ProbeAgain implements presence.Batcher.
+func (c *serverConn) ProbeAgain() {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	if c.t.polled && len(c.pings.pingedAt) < mostPings {
+		c.sendPingLocked()
 	}
 }
 
@@ -83,21 +97,23 @@ func (c *serverConn) pingLocked() {
 
 func (c *serverConn) sendPingLocked() {
 	if p := &c.pings; c.t.err == nil {
-		p.sent++
-		p.pingedAt = time.Now()
-		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.sent)
+		p.pinging.Store(true)
+		p.pingedAt = append(p.pingedAt, time.Now())
+		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.answered+uint32(len(p.pingedAt)))
 	}
 }
 
 func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	p := &c.pings
-	if !p.pinging.Load() || payload != uint64(p.sent) {
+	i := uint32(payload) - p.answered - 1
+	if payload > math.MaxUint32 || i >= uint32(len(p.pingedAt)) {
 		return false
 	}
-	seen := c.Seen().Next(p.pingedAt, c.t.in.now.Sub(p.pingedAt))
+	seen := c.Seen().Next(p.pingedAt[i], c.t.in.now.Sub(p.pingedAt[i]))
+	p.answered, p.pingedAt = uint32(payload), slices.Delete(p.pingedAt, 0, int(i)+1)
 	seen.GivenUp = p.givenUp
 	p.last.Store(&seen)
-	p.pinging.Store(false)
+	p.pinging.Store(len(p.pingedAt) > 0)
 	if tell := p.takeWaitingLocked(true); tell != nil {
 		c.t.afterRead = append(c.t.afterRead, tell)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -34,6 +35,9 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 		r.releaseBy = max(now, w.recalls[len(w.recalls)-1].releaseBy)
 	}
 	for _, c := range w.clients.list {
+		if b, ok := c.line.(presence.Batcher); ok {
+			b.ProbeAgain() // for the writes that are coming, too
+		}
 		if w.lacksAnswer(c, r.mark) {
 			w.probe(c, now)
 			r.await(c, now)
