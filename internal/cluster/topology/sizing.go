@@ -15,8 +15,8 @@ const (
 
 	// On fewer machines, one Raft group stores the flood as well, for less CPU.
 	stripesFromMachines = 5
-	// Without `nodes`, events get a stripe for each machine up to the first of these, and one for each set up to the second.
-	mostStripesByMachines, mostStripesBySets = 60, 256
+	// Without `nodes`, events get a stripe for each machine. In a spacious cluster they get one for each set, up to this many.
+	mostStripesBySets = 256
 	// So many machines have so many groups that, with three replicas each, a few deaths at once would often stop one.
 	fiveReplicasFromMachines = 300
 
@@ -118,8 +118,10 @@ func (b *builder) defaultStripes(e shardEntry, shard *Shard) (stripes int) {
 		return 1
 	case b.Nodes > 0:
 		stripes = min(machines, eventDemand.stripes(b.Nodes, shard.candidates))
+	case b.census.isSpacious():
+		stripes = min(sets, mostStripesBySets)
 	default:
-		stripes = max(min(machines, mostStripesByMachines), min(sets, mostStripesBySets))
+		stripes = machines
 	}
 	if stripes > sets && (stripes < machines || len(countZones(shard.candidates)) > 1) {
 		stripes -= stripes % sets // or some sets would carry more than others
