@@ -200,4 +200,4 @@ func (c *core) sendBeaconsLocked(all bool) {
 }
 
 // sharesFeeds reports whether routers choose which of the group's replicas sends them changes.
-func (c *core) sharesFeeds() bool { return !c.self.Shard.LeadersOnly() && !c.store.Load().Orders() }
+func (c *core) sharesFeeds() bool { return !c.self.Shard.Wide() && !c.store.Load().Orders() }

@@ -54,9 +54,10 @@ func (m *metronome) ring(n *consensus.Node, now time.Duration) {
 }
 
 // waited returns how late the tick is, unless the process has been busy: its own load would follow it to any machine.
-func (m *metronome) waited(now time.Duration) time.Duration {
+// A wide shard's load is mostly packets, of whose cost the process sees only a part.
+func (m *metronome) waited(now time.Duration, wide bool) time.Duration {
 	used := threads.CPUTime()
-	busy := 2*(used-m.usedThen) > now-m.rangAt
+	busy := 2*(used-m.usedThen) > now-m.rangAt || wide && 8*(used-m.usedThen) > now-m.rangAt
 	if m.rangAt, m.usedThen = now, used; busy {
 		return 0
 	}
@@ -86,7 +87,7 @@ func (c *core) tickLoop() {
 			if c.stripe != nil {
 				c.stripe.lookOutLocked(n, c.now())
 			}
-			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now()) / starved))
+			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now(), c.self.Shard.Wide()) / starved))
 			if now := c.now(); now-measuredAt >= tripEvery {
 				measuredAt = now
 				c.measureTripsLocked(n, now)

@@ -82,7 +82,7 @@ func (l *stripedList) deal(count int) {
 	for number := range groups {
 		groups[number] = &listedStripe{sent: &l.sent, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
-	l.shard.client = stripes.New(&listedStripe{}, groups, func() time.Duration { return 0 })
+	l.shard.client = stripes.New(&listedStripe{}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)
 }
 

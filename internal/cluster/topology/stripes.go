@@ -20,8 +20,13 @@ func (s *Shard) Served() *Shard {
 	return s
 }
 
-// LeadersOnly reports whether s is a stripe whose followers routers leave alone.
-func (s *Shard) LeadersOnly() bool { return s.Whole != nil && s.Class.Policy().Wide(s.Edition.Stripes) }
+// Wide reports whether s is one of a flood's many stripes. A router then uses its leader and at most one follower.
+func (s *Shard) Wide() bool { return s.Whole != nil && s.Class.Policy().Wide(s.Edition.Stripes) }
+
+// LeadersOnly reports whether s is Wide, and routers use no follower, since every machine has a leader to keep it busy.
+func (s *Shard) LeadersOnly() bool {
+	return s.Wide() && s.StripesPerMachine > float64(len(s.Replicas))-0.5
+}
 
 // Groups returns the shard's Raft groups: itself, and then any stripes and spares.
 func (s *Shard) Groups() []*Shard { return slices.Concat([]*Shard{s}, s.Stripes, s.Spares) }

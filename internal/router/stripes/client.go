@@ -87,6 +87,7 @@ type Client struct {
 	running sync.WaitGroup
 
 	bytes, budgetBytes atomic.Int64 // of all stripes
+	pace               atomic.Int64 // the longest of theirs
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	settledIn          atomic.Int64 // the last round's time
 	calm               calm
@@ -96,13 +97,15 @@ type Client struct {
 }
 
 // New returns a Client, which takes over the clients of the groups. Its rounds of reads begin at least gap apart.
-func New(order Shard, stripes []Shard, gap func() time.Duration) *Client {
+func New(order Shard, stripes []Shard, gap func(pace time.Duration) time.Duration) *Client {
 	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement]()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
-	paced := func() time.Duration { return max(gap(), topology.GapAfter(time.Duration(c.settledIn.Load()))) }
+	paced := func() time.Duration {
+		return max(gap(time.Duration(c.pace.Load())), topology.GapAfter(time.Duration(c.settledIn.Load())))
+	}
 	c.running.Go(func() { c.settler.RunPaced(c.ctx, paced, mostSettling, c.askToSettle) })
 	return c
 }
@@ -130,13 +133,14 @@ func (c *Client) Stripes() []Shard { return c.stripes }
 // addUpSizes sums the stripes' sizes in the background, so that View, which every answer calls, need not.
 func (c *Client) addUpSizes() {
 	for pause.For(c.ctx, sizesEvery) {
-		var bytes, budget int64
+		var bytes, budget, pace int64
 		for _, stripe := range c.stripes {
 			v := stripe.View()
-			bytes, budget = bytes+v.Bytes, budget+v.BudgetBytes
+			bytes, budget, pace = bytes+v.Bytes, budget+v.BudgetBytes, max(pace, int64(v.Pace))
 		}
 		c.bytes.Store(bytes)
 		c.budgetBytes.Store(budget)
+		c.pace.Store(pace)
 	}
 }
 

@@ -40,7 +40,7 @@ type earlyReply struct {
 
 func (c *Client) readEarly(ctx context.Context, stripe Shard, q shardclient.Read) (e earlyReply) {
 	if v := stripe.View(); v.Leader != 0 && !c.calm.busy.Load() {
-		q.Linearizable = false
+		q.Linearizable, q.Settled = false, true
 		if e.Reply, e.buffer = stripe.Borrow(ctx, q); e.Code == shardapi.OK {
 			e.term = v.Term
 		}

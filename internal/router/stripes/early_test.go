@@ -50,7 +50,7 @@ func TestAnEarlyReplyIsUsedOnlyIfTheRoundBearsItOut(t *testing.T) {
 			stripe := &recitingGroup{term: c.term, termAfter: c.termAfter, replies: []shardapi.Reply{
 				{Revision: c.revision, Body: []byte("early")}, {Revision: 9, Body: []byte("late")},
 			}}
-			client := New(&recitingGroup{replies: []shardapi.Reply{{Body: frontier.Append(nil)}}}, []Shard{stripe}, func() time.Duration { return 0 })
+			client := New(&recitingGroup{replies: []shardapi.Reply{{Body: frontier.Append(nil)}}}, []Shard{stripe}, func(time.Duration) time.Duration { return 0 })
 			defer client.Close()
 			reply := client.Read(t.Context(), shardclient.Read{Op: shardapi.OpGets, Body: codec.AppendBytes(nil, "key"), Linearizable: true})
 			if string(reply.Body) != c.want || reply.Revision != 9 {

@@ -17,17 +17,19 @@ import (
 // A stripe need then only have reached its own last change.
 //
 // Reads share that question, in rounds. Each round has the router ping the clients that are writing, and asks each stripe once.
-// So rounds begin gapEach apart for each open write and each stripe, up to the time for which the ordering group gathers. Slow ones are further apart.
+// So a busy router's rounds keep the stripes' pace, or that at which the ordering group gathers. With fewer open writes
+// than busyWrites they are that much closer, and slow ones are further apart.
 const (
-	gapEach      = 5 * time.Microsecond
+	busyWrites   = 150
 	mostSettling = 16
 )
 
-// roundGap returns how far apart a router's rounds must begin.
-func roundGap(docket *session.Docket, shard *topology.Shard) func() time.Duration {
-	stripes := shard.Edition.Stripes
-	most := shard.Class.Policy().GatherAcross(stripes)
-	return func() time.Duration { return min(time.Duration(stripes*(1+docket.Open()))*gapEach, most) }
+// roundGap returns how far apart a router's rounds must begin, given the stripes' pace.
+func roundGap(docket *session.Docket, shard *topology.Shard) func(time.Duration) time.Duration {
+	gather := shard.Class.Policy().GatherAcross(shard.Edition.Stripes)
+	return func(pace time.Duration) time.Duration {
+		return max(pace, gather) * time.Duration(min(1+docket.Open(), busyWrites)) / busyWrites
+	}
 }
 
 // A settlement is the frontier at a linearizable read, if code is OK.
@@ -113,7 +115,7 @@ func (r Round) read(ctx context.Context, number int, q shardclient.Read) (sharda
 	}
 	if c.speaksFor(&s.Frontier, number) {
 		settled := q
-		settled.Linearizable, settled.MinRevision = false, max(q.MinRevision, s.Last[number])
+		settled.Linearizable, settled.Settled, settled.MinRevision = false, true, max(q.MinRevision, s.Last[number])
 		reply, buffer := stripe.Borrow(ctx, settled)
 		if reply.Code != shardapi.OK || c.speaksFor(&s.Frontier, number) { // or else it may have been recovered meanwhile
 			reply.Revision = max(reply.Revision, s.Revision)

@@ -79,4 +79,4 @@ func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
 	})
 }
 
-func noGap() time.Duration { return 0 }
+func noGap(time.Duration) time.Duration { return 0 }

@@ -101,9 +101,14 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		}
 		t.mu.Unlock()
 		if t.news.send(); changed > 1 {
-			pause.For(ctx, min(time.Duration(changed-1)*frontierPause, longestPause))
+			pause.For(ctx, max(min(time.Duration(changed-1)*frontierPause, longestPause), t.client.paceFor(changed)))
 		}
 	}
+}
+
+// paceFor returns the stripes' pace if a quarter of them have changed, or more, and less if fewer have.
+func (c *Client) paceFor(changed int) time.Duration {
+	return time.Duration(c.pace.Load()) * time.Duration(min(4*changed, len(c.stripes))) / time.Duration(len(c.stripes))
 }
 
 func (l *source) expect(d due) {

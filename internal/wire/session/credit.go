@@ -20,6 +20,8 @@ const (
 type credit struct {
 	grant   admission.Grant
 	slowest shardapi.Stage
+	// Writes leave pace apart, and last did at flushedAt.
+	pace, flushedAt time.Duration
 	// paidUntil is when the grant's rate has covered all that was sent.
 	paidUntil time.Duration
 	// overtaken is the cost that quiet flows have sent since there was last room.
@@ -54,3 +56,12 @@ func (c *credit) demand(conn Conn, queue *admission.Queue[*Write], now time.Dura
 		c.trips, c.answers, c.demandAt = 0, 0, now
 	}
 }
+
+// keepsPace reports whether buffered writes should wait. They do only while an answer is to come, which ends the wait
+// without a timer, and while most of the credit is at work.
+func (w *Writer) keepsPace(now time.Duration) bool {
+	return now-w.credit.flushedAt < w.credit.pace && w.unflushed < min(w.outstanding, w.credit.grant.Credit/2)
+}
+
+// Pace returns shardapi.Grant.Pace.
+func (w *Writer) Pace() time.Duration { return w.credit.pace }

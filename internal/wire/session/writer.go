@@ -245,9 +245,9 @@ func (w *Writer) Pump(now time.Duration) {
 }
 
 func (w *Writer) flush(now time.Duration) {
-	if w.unflushed > 0 {
+	if w.unflushed > 0 && !w.keepsPace(now) {
 		w.credit.demand(w.conn, w.queue, now)
-		w.unflushed, w.urgent = 0, false
+		w.unflushed, w.urgent, w.credit.flushedAt = 0, false, now
 		w.conn.Flush()
 	}
 }
@@ -302,7 +302,7 @@ func (w *Writer) next(now time.Duration) (write *Write, ok bool) {
 // Granted takes a leader's grant.
 func (w *Writer) Granted(conn Conn, g shardapi.Grant) {
 	if conn == w.conn {
-		w.credit.grant, w.credit.slowest = admission.Grant{Credit: g.Credit, Rate: g.Rate}, g.Slowest
+		w.credit.grant, w.credit.pace, w.credit.slowest = admission.Grant{Credit: g.Credit, Rate: g.Rate}, g.Pace, g.Slowest
 	}
 }
 

@@ -28,20 +28,22 @@ func ParseDemand(b []byte) (Demand, error) {
 
 // A Grant goes with a leader's answers, and tells a router what it may send.
 type Grant struct {
-	Credit  int // the cost that it may have outstanding
-	Rate    int // the cost that it may send in a second, or 0 for any
+	Credit  int           // the cost that it may have outstanding
+	Rate    int           // the cost that it may send in a second, or 0 for any
+	Pace    time.Duration // how far apart its messages should be, while it has writes under way
 	Slowest Stage
 }
 
 // Append appends the grant's encoding to b.
 func (g Grant) Append(b []byte) []byte {
-	return append(codec.AppendUint(codec.AppendUint(b, uint64(g.Credit)), uint64(g.Rate)), byte(g.Slowest))
+	b = codec.AppendUint(codec.AppendUint(b, uint64(g.Credit)), uint64(g.Rate))
+	return append(codec.AppendInt(b, int64(g.Pace)), byte(g.Slowest))
 }
 
 // ParseGrant decodes what Grant.Append wrote.
 func ParseGrant(b []byte) (Grant, error) {
 	r := codec.NewReader(b)
-	g := Grant{Credit: int(r.Uint()), Rate: int(r.Uint()), Slowest: Stage(r.Byte() % byte(len(stageNames)))}
+	g := Grant{Credit: int(r.Uint()), Rate: int(r.Uint()), Pace: time.Duration(r.Int()), Slowest: Stage(r.Byte() % byte(len(stageNames)))}
 	return g, r.Err()
 }
 

@@ -56,6 +56,7 @@ type View struct {
 	Healthy             bool   // the leader is committing
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
+	Pace                time.Duration // shardapi.Grant.Pace
 	Revision            int64
 	Bytes, BudgetBytes  int64
 }
@@ -110,7 +111,7 @@ func New(o Options) *Client {
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, member: r})
 	}
-	c.focus.wanted = o.Reports || o.Shard.LeadersOnly()
+	c.focus = newFocus(o)
 	c.inbox.empty = c.emptyInbox
 	c.rest.over = make(chan struct{}, 1)
 	c.rest.resting.Store(o.RestAfter > 0)
@@ -139,8 +140,8 @@ func (c *Client) View() View {
 	resting := c.rest.resting.Load() // first, since waking renews the routes before it clears this
 	r := c.routes.Load()
 	v := View{
-		Resting: resting,
-		Term:    r.news.Term, Index: r.news.Index,
+		Resting: resting, Pace: r.pace,
+		Term: r.news.Term, Index: r.news.Index,
 		Revision: r.news.Revision, Bytes: r.news.Bytes, BudgetBytes: r.news.BudgetBytes,
 	}
 	if resting {

@@ -40,3 +40,18 @@ func TestAClientKeepsToTheLeaderOnlyWhileAllIsWell(t *testing.T) {
 		}
 	}
 }
+
+func TestAHelperIsOneFollowerInTheLeadersTerm(t *testing.T) {
+	inTerm := func(term uint64) *replica { return &replica{contact: contact{beacon: shardapi.Beacon{Term: term}}} }
+	f, leader, stale, a, b := focus{helped: true, seat: 1}, inTerm(2), inTerm(1), inTerm(2), inTerm(2)
+	helps := func(want *replica, followers ...*replica) {
+		t.Helper()
+		if got := f.chooseHelper(&routes{leader: leader, followers: followers}, 0); f.helper != want || (len(got) == 1) != (want != nil) {
+			t.Errorf("of %d followers it chose the wrong one, or %d", len(followers), len(got))
+		}
+	}
+	helps(nil, stale)
+	helps(b, stale, a, b)
+	helps(a, a)
+	helps(a, a, b)
+}

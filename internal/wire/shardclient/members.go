@@ -13,7 +13,7 @@ import (
 func (c *Client) followMembersLocked(now time.Duration) {
 	members := c.options.Shard.Members()
 	if c.refocusLocked(members, now); c.focus.on != nil {
-		members = []*topology.Replica{c.focus.on.member}
+		members = c.focus.members()
 	}
 	if slices.EqualFunc(c.replicas, members, func(r *replica, m *topology.Replica) bool { return r.member == m }) {
 		return

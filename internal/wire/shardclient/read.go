@@ -24,6 +24,8 @@ type Read struct {
 	MinRevision  int64
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
+	// A Settled read has its revision from the ordering group, so a follower's answer is as good as the leader's.
+	Settled bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.
 	Cheap bool
 	// PackedWith, if set, lets the reply's values stay packed, and is given their dictionaries.
@@ -86,8 +88,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			}
 		}
 	}
-	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
-	changes := q.Op == shardapi.OpChanges && !q.Linearizable
+	offload, changes := c.waysOf(q)
 	for ; ; offload = false {
 		routes := c.routes.Load()
 		target := routes.primary(q)
@@ -106,6 +107,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			if reply.Code != shardapi.Resend {
 				return reply
 			}
+			c.dismissHelper(target, routes)
 		}
 		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > session.MaxWait {
 			return failure(shardapi.NoLeader)
@@ -122,6 +124,15 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			return failure(shardapi.Resend)
 		}
 	}
+}
+
+// waysOf reports whether a read should first go to any follower, and whether the feeder chooses its replica.
+func (c *Client) waysOf(q Read) (offload, fed bool) {
+	offload, fed = q.Bulk && !q.Linearizable && q.MinRevision > 0, q.Op == shardapi.OpChanges && !q.Linearizable
+	if c.focus.wanted { // which leaves no choice of followers
+		return offload || fed || q.Settled, false
+	}
+	return offload, fed
 }
 
 // primary returns the replica that should answer q unless it is offloaded, or nil.

@@ -44,7 +44,7 @@ func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 		return r.bulk.pick(1), link.Bulk
 	case q.Op == shardapi.OpChanges && !q.Linearizable:
 		return &r.feed, link.Feed
-	case r.member.Shard.LeadersOnly(): // the other stripes keep the other cores busy
+	case r.member.Shard.Wide(): // the other stripes keep the other cores busy
 		return &r.reads[0], link.Reads
 	default:
 		return r.reads.pick(readsPerLine), link.Reads

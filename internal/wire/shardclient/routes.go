@@ -55,6 +55,7 @@ type routes struct {
 	leader     *replica
 	leaderLost time.Duration   // when there was last a leader, while there is none
 	grace      time.Duration   // how long after that requests still wait
+	pace       time.Duration   // View.Pace
 	news       shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers  []*replica      // healthy and readable
 	fallback   *replica        // the most advanced readable replica, healthy or not
@@ -98,7 +99,7 @@ func (c *Client) chooseHistoryLocked(chosen history) history {
 // chooseRoutesLocked works out the routes from the latest beacons.
 func (c *Client) chooseRoutesLocked(now time.Duration) {
 	old := c.routes.Load()
-	next := &routes{history: c.chooseHistoryLocked(old.history), news: old.news, replaced: old.replaced}
+	next := &routes{history: c.chooseHistoryLocked(old.history), news: old.news, pace: c.writer.Pace(), replaced: old.replaced}
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
@@ -109,12 +110,16 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		if b.Serving && (next.leader == nil || b.Term > next.leader.contact.beacon.Term) {
 			next.leader = r
 		}
-		if !b.Serving && b.Healthy && !c.focus.wanted {
+		if !b.Serving && b.Healthy {
 			next.followers = append(next.followers, r)
 		}
 		if next.fallback == nil || b.Index > next.fallback.contact.beacon.Index {
 			next.fallback = r
 		}
+	}
+
+	if c.focus.wanted {
+		next.followers = c.focus.chooseHelper(next, now)
 	}
 
 	policy := c.options.Shard.Class.Policy()
