@@ -80,7 +80,7 @@ var mayImport = map[string]string{
 	"adminapi":    "build catalog share",
 	"catalog":     "access quota",
 	"controller":  "catalog topology",
-	"clerk":       "adminapi adminserver controller",
+	"clerk":       "adminapi adminserver controller split",
 	"statustable": "adminapi",
 	"host":        "clerk gctune pulse tenure",
 	"tenure":      "pause topology",

@@ -1,8 +1,10 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,8 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/commands/split"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -313,4 +317,53 @@ func TestASplitKeepsTheKeyOfAnIDThatIsGrantedAgainDuringItsCopy(t *testing.T) {
 	check(t, c.hasKeys(sales+"first", 0))
 	check(t, c.hasKeys(sales+"second", 1))
 	c.expectListed(id, 1)
+}
+
+func TestTheClusterSettlesASplitThatDiesInItsCutover(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	put(t, client, sales+"a", "before")
+	command := []string{"split", sales, "sales", "--dir", filepath.Join(f.Dir, "a")}
+	holdCommand(t, f.Cluster, "restarting", command...).kill()
+	f.waitUntil("its hold to lapse", func() bool { return f.catalog().Operation.Failure != "" })
+	run(t, f.Cluster, "restart", "--dir", filepath.Join(f.Dir, "a"))
+	file, admin := f.fileOn("a"), f.admin()
+	dieAndExpect := func(value string) {
+		hold := adminapi.NewOperation(catalog.Hold, "split")
+		_, err := admin.Catalog().Request(patient(t), catalog.Request{Operation: hold})
+		check(t, err)
+		leader, err := admin.Catalog().Leader(patient(t))
+		check(t, err)
+		if signs, err := admin.Do(patient(t), http.MethodPost, leader.Address, "/catalog/hold?id="+hold.ID, nil); err == nil { // or it lapses later
+			check(t, signs.Close())
+		}
+		f.waitUntil("the keys to take writes", func() bool {
+			_, err := client.Put(patient(t), sales+"b", value)
+			return err == nil
+		})
+		expect(t, client, sales+"a", "before")
+	}
+	died := errors.New("it dies here")
+	pass, die := func(context.Context) error { return nil }, func(context.Context) error { return died }
+	mover := split.NewMover(file, file.Shard("sales"), nil, t.Logf)
+	defer mover.Close()
+	move := func(vet, announce func(context.Context) error) {
+		if err := mover.Move(patient(t), patient(t), vet, announce); !errors.Is(err, died) {
+			t.Fatal(err)
+		}
+	}
+
+	move(die, pass)
+	source := livecopy.Connect(file, file.Default(), nil)
+	defer source.Client.Close()
+	_, err := livecopy.TakeOver(patient(t), source)
+	check(t, err)
+	fence := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte(sales), End: []byte(clientv3.GetPrefixRangeEnd(sales))}, Level: shardapi.Leaving}
+	check(t, source.Step(patient(t), shardapi.Step{Op: shardapi.OpFence, Body: fence.Append(nil)}))
+	dieAndExpect("in the old shard")
+
+	move(pass, die)
+	dieAndExpect("in the new shard")
+	run(t, f.Cluster, command...)
+	expect(t, client, sales+"b", "in the new shard")
 }

@@ -32,6 +32,7 @@ type World struct {
 	Groups       map[string]roster.Report     // of those that the last decision asked for. One with no leader has the zero Report
 	Editions     map[string]shardapi.Editions // of those shards in the last decision's Plans that have answered
 	Abandoned    bool                         // the command that has a Hold is no longer connected
+	CutOver      bool                         // a split that was abandoned has opened the new shard, without telling the routers
 
 	Now     time.Time
 	Memory  Memory                  // what the last decision Noted
@@ -144,6 +145,8 @@ func (r *round) operate() {
 		if r.Abandoned {
 			r.end("its command was interrupted")
 		}
+	case r.CutOver:
+		r.changeFile(r.File.WithGeneration(r.File.Generation + 1).EndSplit())
 	case !op.Running() && len(r.State.Moving)+len(r.State.Departing) == 0:
 	case !r.allHaveFile():
 	case !op.Running():

@@ -168,6 +168,21 @@ func (m *Mover) endLoad(ctx context.Context, past int64) error {
 	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, past+revisionGap)})
 }
 
+// Settle is for a Move that has died. It lifts the fence, unless the new shard has been opened, and then reports that routers are still to be told.
+func (m *Mover) Settle(ctx context.Context) (cutOver bool, err error) {
+	if fenced, err := m.fenced(ctx); !fenced {
+		return false, err
+	}
+	if _, err := livecopy.TakeOver(ctx, m.source, m.target); err != nil {
+		return false, err
+	}
+	target, err := m.target.MoveState(ctx)
+	if err == nil && target.Loading {
+		return false, m.fence(ctx, shardapi.Open, 0)
+	}
+	return target.Load == livecopy.SplitLoad, err
+}
+
 // Reopen ends the load again, in a new shard that was recovered from a log before its opening. The Mover's own cluster file
 // must say that the split is done. If the old shard has not begun to give the keys up, they are first copied once more.
 func (m *Mover) Reopen(ctx context.Context, sourceOwns func(context.Context) (bool, error)) error {

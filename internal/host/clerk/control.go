@@ -49,6 +49,9 @@ type reign struct {
 	world  controller.World
 	since  time.Time         // of the revision
 	probes map[string]*probe // by the router's admin address
+
+	settled        string // the last Hold that has left no split to settle
+	settlingFailed time.Time
 }
 
 func (r *reign) run(ctx context.Context) {
@@ -64,6 +67,7 @@ func (r *reign) run(ctx context.Context) {
 			r.begin(latest)
 			rest = 0
 		}
+		r.world.CutOver = r.settleSplit(ctx, latest)
 		d := controller.Decide(r.observe())
 		r.world.Memory = d.Noted
 		r.note(func(p *catalog.Progress) {

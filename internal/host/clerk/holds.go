@@ -49,6 +49,12 @@ func (h *holds) reprieve() {
 	h.lapses = time.Now().Add(firstAttach)
 }
 
+func (h *holds) isDetached(operation string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return operation != h.operation || h.attached == 0
+}
+
 // isLapsing reports whether an operation's command has hung up, and its time to come back is nearly over.
 func (h *holds) isLapsing(operation string) bool {
 	h.mu.Lock()

@@ -3,6 +3,7 @@ package clerk
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -69,6 +70,8 @@ func (c *Clerk) Request(ctx context.Context, request catalog.Request) (*catalog.
 			return nil, err
 		}
 		switch next, err := controller.Grant(latest.State, latest.Cluster, request, time.Now()); {
+		case errors.Is(err, controller.ErrBusy) && latest.Operation.Kind == catalog.Hold && c.holds.isDetached(latest.Operation.ID):
+			return nil, adminserver.RefusalError{Status: http.StatusLocked, Cause: fmt.Errorf("%w. That does not answer, and is given up within %v", err, firstAttach)}
 		case errors.Is(err, controller.ErrBusy):
 			return nil, adminserver.RefusalError{Status: http.StatusLocked, Cause: err}
 		case err != nil:
