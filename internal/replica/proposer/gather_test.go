@@ -87,3 +87,19 @@ func TestAStripeGathersLongerWhileWritesKeepComing(t *testing.T) {
 		t.Errorf("a lone write waited %v", wait)
 	}
 }
+
+func TestAllStripesTogetherMakeNoMoreEntriesForBeingMany(t *testing.T) {
+	for _, stripes := range []int{64, 128, 256} {
+		p := New(topology.Normal.Policy())
+		p.Stripe(stripes)
+		entries, _ := entriesOf(p, func(now time.Duration, _ int) int {
+			if now%(10*time.Millisecond) == 0 {
+				return 1
+			}
+			return 0
+		})
+		if entries == 0 || entries*stripes > 3000 {
+			t.Errorf("each of %d stripes made %d entries in a second", stripes, entries)
+		}
+	}
+}

@@ -74,6 +74,7 @@ func New(policy *topology.ClassPolicy) *Proposer {
 
 // Stripe makes a new Proposer that of one of so many stripes.
 func (p *Proposer) Stripe(of int) {
+	p.gatherer.least = min(time.Duration(max(of-freeStripes, 0))*spacingEach, longestSpacing)
 	if p.stripes = of; p.policy.Floods {
 		p.gatherer.longer = min(time.Duration(of)*p.policy.GatherFor, longestGathering) - p.policy.GatherFor
 	}
