@@ -48,10 +48,15 @@ Three supervisors and the generator shared four cores of a busy machine. Each li
 
 At 15,000 the mirrors copied 215,000 revisions in 4 s, and the longest time without an answer was 78 ms. The worst seconds followed the switch. At 3,000 the slow seconds seem to be those in which processes started, as well as the switch.
 
+## An hour's TTL leases
+
+A new stripe got all TTL leases in one directive at the switch, which no short drill shows. After an hour of the flood they are 549,000: about 10 MB for each stripe to fetch and log before its first write.
+Mirrors now copy them first, and the switch sends only the IDs that have changed since the plan. `BenchmarkFirstDirectives` times what is left. Copying into a list left 236 ms, to build the index. Copying into an index that is then adopted whole leaves 6 ms.
+The copies stay apart from the stripe's leases until then, or a recovery could learn an ended lease from them.
+
 ## What is left
 
 - Measure at full size on a quiet machine. A router's clients of the new stripes begin with no session and the least credit, which may be what follows the switch.
 - Budgets shrink during a change, other shards' too, since both editions claim memory. Events went from 1.8 GiB to 815 MiB in those runs. A shard that is over half full needs more machines in the same change.
-- A new stripe gets all TTL leases in one directive at the switch. With an hour's flood of them, that lengthens the pause. It was not measured.
 - New stripes are founded at the first cluster version. The next version must raise theirs, as `split` does.
 - The continuous backup could keep its chain, since the history is unbroken.

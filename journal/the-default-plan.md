@@ -42,7 +42,8 @@ Files of 8 GiB machines in three zones. A risk is of 10,000 random draws, and co
 The gain in CPU is not this change's: indexing processes by machine had already brought 7.7 s to 0.5 s.
 
 **The last row is the price of using 904 machines in place of 203.** Sets of three are the least risk that three replicas allow. An operator who gives `nodes` gets fewer stripes,
-and one who expects 20 deaths at once, in different zones, needs `replicas: 5`.
+and from 300 stores on every shard now gets five replicas, since spare machines do more good that way than as more stripes.
+In 1,500 draws, 20 deaths among 1,000 then stopped a group 0.9% of the time, with 195 event stripes in place of 256. With `nodes: 120000` it fell from 7.9% to 0.4%.
 
 Stripes now keep wholly off the lease machines from 11 machines on, and from 50 every other group has machines of its own. On 100 machines that took the leases' budget from 303 MiB to 2.4 GiB.
 The flood is limited by the machine that has the largest part of it:
