@@ -50,8 +50,13 @@ func liveKeys(t *testing.T, client *clientv3.Client, prefix string) (map[string]
 
 func archivedKeys(t *testing.T, c *harness.Cluster, archive, prefix string, flags ...string) map[string]string {
 	t.Helper()
+	return listedKeys(t, run(t, c, append([]string{"list", "--json", archive, prefix}, flags...)...))
+}
+
+func listedKeys(t *testing.T, listing string) map[string]string {
+	t.Helper()
 	keys := map[string]string{}
-	for line := range strings.Lines(run(t, c, append([]string{"list", "--json", archive, prefix}, flags...)...)) {
+	for line := range strings.Lines(listing) {
 		if kv := new(mvccpb.KeyValue); line[0] == '{' {
 			check(t, json.Unmarshal([]byte(line), kv))
 			keys[string(kv.Key)] = describeKey(kv)

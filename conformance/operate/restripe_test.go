@@ -187,8 +187,8 @@ func TestAChangeOfStripesKeepsHistoryAndBackups(t *testing.T) {
 		}
 	}
 	f.waitUntil("the archive to go on", func() bool {
-		_, err := f.Run("list", archive, "/a/")
-		return err == nil && maps.Equal(archivedKeys(t, f.Cluster, archive, "/a/"), latest)
+		listing, err := f.Run("list", "--json", archive, "/a/") // it fails during the gap
+		return err == nil && maps.Equal(listedKeys(t, listing), latest)
 	})
 	f.change("check")
 
