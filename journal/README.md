@@ -97,6 +97,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [two-failovers-a-minute](two-failovers-a-minute.md): Two failovers must fit in one minute's p99.
 - [sick-machines](sick-machines.md): A slow machine gives up leadership.
 - [leaving-a-bad-router](leaving-a-bad-router.md): A frozen router is ended, and one that is cut off sends its clients away.
+- [renewals-through-four-faults](renewals-through-four-faults.md): A real control plane in a flood lost no node to a bad router, a vanished machine, a lost stripe or a late follower.
 - [routers-beside-the-apiservers](routers-beside-the-apiservers.md): Each apiserver has routers of its own, so no machine's death strands its connections.
 - [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
 - [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
