@@ -108,12 +108,14 @@ func TestMachinesThatFlapOrAreCutOffWithTheirZoneAreNotReplaced(t *testing.T) {
 	for _, mend := range mends {
 		mend()
 	}
-	y.ready()
+	// Shards can be ready between two of the catalog's beats, and a return that its leader has missed ends no silence.
+	allHeard := func(s adminapi.Status) bool { return len(s.Catalog.Silent) == 0 }
+	y.healed(allHeard)
 	for range 3 {
 		y.cutPower(y.machines[first])
 		time.Sleep(healAfter / 2)
 		y.boot(y.machines[first])
-		y.ready()
+		y.healed(allHeard)
 	}
 	for _, shard := range y.ready().Shards {
 		for _, r := range shard.AllReplicas() {
