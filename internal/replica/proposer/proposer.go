@@ -255,7 +255,9 @@ func (p *Proposer) Committed(entries []*raftpb.Entry, now time.Duration) []*Batc
 		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
 			batches[i] = p.proposed[0]
 			batches[i].committedAt = now
-			p.recalls.commits.add(now - batches[i].proposedAt)
+			if p.recalls.commits.add(now - batches[i].proposedAt); p.stripes == 1 && p.permits == nil { // a striped write waits for two commits
+				p.gatherer.noteCommit(now-batches[i].proposedAt, p.policy.GatherLeisure)
+			}
 			p.proposed = slices.Delete(p.proposed, 0, 1)
 		}
 	}
