@@ -118,12 +118,12 @@ func (v *view) AppliedBy(id uint64) uint64 {
 	return 0
 }
 
-// AppliedWithoutLeader returns the index that a quorum has applied, not counting
-// this replica. If there is no quorum without it, that is its own.
-func (v *view) AppliedWithoutLeader() uint64 {
+// AppliedWithoutLeader returns the indexes that one voter and a quorum have applied, not counting
+// this replica. If there is no quorum without it, both are its own.
+func (v *view) AppliedWithoutLeader() (byOne, byQuorum uint64) {
 	followers := slices.DeleteFunc(slices.Clone(v.members.voters), func(id uint64) bool { return id == v.id })
 	if len(followers) < v.members.quorum() {
-		return v.applied.Index
+		return v.applied.Index, v.applied.Index
 	}
-	return reachedBy(v.members.quorum(), followers, v.AppliedBy)
+	return reachedBy(1, followers, v.AppliedBy), reachedBy(v.members.quorum(), followers, v.AppliedBy)
 }

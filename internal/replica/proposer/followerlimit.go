@@ -26,9 +26,8 @@ const (
 	leastLimit = 1 << 20
 )
 
-// A followerLimit holds a bulk shard's leader back for the slowest follower that a
-// failover would need. A flood otherwise runs at the speed of the quickest
-// majority, and the next leader cannot commit until that follower has caught up.
+// A followerLimit holds a bulk shard's leader back for a follower: the quickest, which would lead next and
+// must first apply all that is committed, or a laggard. A flood otherwise runs at the speed of the quickest majority's disks.
 //
 // It limits the rate at which routers send, and never waits for an acknowledgement.
 // So the follower's stalls do not become the shard's, and what is held back waits in the fair queues.
