@@ -21,6 +21,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/clerk"
 	"example.com/keyspace.git/internal/host/pulse"
+	"example.com/keyspace.git/internal/host/share"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -196,7 +197,7 @@ func (l *Local) runOnce(ctx context.Context, w *worker, m topology.Process, s *s
 		_, err := w.watchdog.Run(ctx, cmd, l.log.With("id", m.ID), w.child.Store)
 		return err
 	}
-	if err := cmd.Start(); err != nil {
+	if err := share.WithLooseTimers(cmd.Start); err != nil {
 		return err
 	}
 	w.child.Store(cmd.Process)
