@@ -103,3 +103,20 @@ func TestAllStripesTogetherMakeNoMoreEntriesForBeingMany(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowCommitsTakeTheLeisureAway(t *testing.T) {
+	const most = time.Millisecond
+	var g gatherer
+	commit := func(rounds int, fortieth time.Duration) time.Duration {
+		for range rounds {
+			g.noteCommit(fortieth, most)
+			for range 39 {
+				g.noteCommit(time.Millisecond, most)
+			}
+		}
+		return g.leisure
+	}
+	if calm, busy := commit(20, time.Millisecond), commit(10, 5*time.Millisecond); calm != most || busy > most/4 {
+		t.Errorf("the leisure is %v while calm, and %v while one commit in forty is slow", calm, busy)
+	}
+}
