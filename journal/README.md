@@ -99,7 +99,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [leaving-a-bad-router](leaving-a-bad-router.md): A frozen router is ended, and one that is cut off sends its clients away.
 - [renewals-through-four-faults](renewals-through-four-faults.md): A real control plane in a flood lost no node to a bad router, a vanished machine, a lost stripe or a late follower.
 - [routers-beside-the-apiservers](routers-beside-the-apiservers.md): Each apiserver has routers of its own, so no machine's death strands its connections.
-- [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
+- [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for followers that cannot keep up.
 - [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
 - [leaping-over-a-gap](leaping-over-a-gap.md): A follower that the quorum needs takes new entries first, and fetches what it missed afterwards.
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
@@ -116,7 +116,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
 - [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.
 - [threads-that-follow-the-load](threads-that-follow-the-load.md): A process runs on as few threads as its load needs.
-- [what-a-renewal-costs](what-a-renewal-costs.md): Renewals gather for 2 ms. `io_uring` and a late third replica each saved a ninth, and were not kept.
+- [what-a-renewal-costs](what-a-renewal-costs.md): Renewals gather for up to 3 ms, and replicas have loose timers. `io_uring` and a late third replica were not kept.
+- [a-floods-log-past-the-cache](a-floods-log-past-the-cache.md): Large writes of a bulk log go straight to the disk.
 - [cheap-gets](cheap-gets.md): Gets go in batches, and their rounds ride commits.
 - [what-a-get-settles](what-a-get-settles.md): A narrower promise made gets no quicker, so any read still settles every write.
 - [lean-snapshots](lean-snapshots.md): Snapshots leave history out.

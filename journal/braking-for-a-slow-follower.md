@@ -60,3 +60,21 @@ The brake forgets samples older than 3 s. After the pause it had one, took a rat
 slept on through later terms. A test of the brake alone gave the same wait, so the brake now lets go after such a gap. It took a pause of over 3 s with the brake on, and then a second reign.
 
 Nothing noticed the stall, since a leader is judged against followers that get ahead of it, and none can get ahead of a leader that proposes nothing. That gap is still there.
+
+## Once a follower could leap
+
+A failover [no longer waits](leaping-over-a-gap.md) for the slowest follower. It needs only one that has applied nearly all. But the brake still went on for a leader that had been killed and was catching up.
+So the leader now brakes at once only for its *quickest* follower. It brakes for the slowest only after that has lost ground for 10 s. With no brake at all, such a one would never be of use again while the flood lasts.
+
+The whole rollout on the rig, with the event leader killed after 7 of 14 s and started again at once. The shortfall is the events not stored, as a time at the earlier rate.
+
+| | No write for, ms | Shortfall, ms |
+|---|---|---|
+| Before, with costlier routers | 439, 460 | 2,015, 1,582 |
+| Relayed appends of a dead leader ignored | 166, 85 | 1,674, 271 |
+| And the patient brake | 179, 135 | 967, 590 |
+
+**The first fault was not the brake's.** A follower saw the leader's connection close, and 3 ms later was "following" it again. Appends were still arriving through the other follower, and the election waited for a timeout after the last of them.
+
+Two runs each do not show that the patient brake is better. In the worst run the rate stayed near 100,000 a second for all 7 s, but one store's link was full then too.
+It was also full in the run of 967 ms, which stayed at 126,000 to 138,000: that store sent 110 MB/s, while the restarted one sent 50. So what is left is where the relay and the feeds go after a failover.

@@ -61,3 +61,14 @@ The drill also had 5,105 pod writes refused for space. The disks had about 4 GiB
 
 **Still slow.** A shard in a flood saves no snapshot for a restart's sake, so a cut then replays all its log at about 350,000 events a second. Pods that had been written at that rate for ten minutes would have half as much again to load, as history.
 Loading the snapshot while the log is checked would save up to 1 s, and was not built.
+
+## Millions of objects, from a snapshot or a backup
+
+`BenchmarkScale` with 8 million keys of 306 bytes, on four shared cores, found nothing that grows faster than the keys. Each took 402 bytes of memory, and a whole collection 5 ms.
+While they were created, the slowest entry took 5 ms to apply and the p99 was 0.5 ms. The snapshot took 4.9 s to write and 2.6 s to load. Of the load, 0.8 s was one thread checking the order of history, which four now share.
+
+A restore was the worst. Of 3.4 s until three replicas of a million objects were healthy, loading took 0.5 s. Copying the backup took 2.6 s: one core read, checked, decompressed, hashed, compressed and wrote it, for one replica after another.
+Those steps now overlap, four replicas are founded at once, and the hash that founders compare is xxHash in place of CRC-64. Three runs each, in turn: 3.7, 4.0 and 3.2 s before, and 2.0, 1.6 and 1.8 s after.
+
+Reading the backup once takes 0.4 s, so the aim of twice that is missed. Each replica still writes the state and then loads it, and all three shared four cores and a disk.
+A stripe or an old backup is rebuilt in memory, so those still take turns.

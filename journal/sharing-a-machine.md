@@ -81,3 +81,24 @@ A thread that is being made has copied its creator's niceness before the kernel 
 
 `syscall.AllThreadsSyscall` closes the race, but refuses to work in a program with cgo. A second pass after a delay only makes it rarer. The Go runtime counts a thread before it asks for it,
 so the pass now repeats until the kernel has listed that many. The test then passed 40 times of 40.
+
+## The short slice, on a quiet machine
+
+Once six cores carried three times as many events, the lease p99 rose from 9 to 12 ms and missed its gate. We suspected the longer gathering and the shared disk.
+But `/proc/PID/task/*/schedstat` showed the lease leader waiting in run queues for 6.6 s while it ran for 5.3. Niceness sets shares, and does not let a thread that wakes take a core at once. A shorter slice does, from Linux 6.12.
+
+The whole store had six cores, with 100,000 events and 6,000 renewals offered a second, for 6 s. Each cell lists its runs.
+
+| | Lease p99, ms | Events a second, thousands |
+|---|---|---|
+| Niceness alone | 12.0, 12.0 | 62, 85 |
+| Gathering for 1.25 ms, not 2 | 11.3 | 79 |
+| **A slice of 200 µs for critical threads** | 9.2, 8.9 | 77, 68 |
+| That, and `SCHED_BATCH` for bulk threads | 9.4 | 61 |
+| `SCHED_IDLE` for bulk threads | 7.5, 8.4 | 56, 26 |
+| That, and the slice | 10.5, 9.7 | 67, 27 |
+
+Under `SCHED_IDLE` a quarter of the cores stood idle while events waited for one. With cheaper routers and the slice, four later runs stored all 100,000 at 8.6 to 9.3 ms.
+Niceness 19 then gave 9.0 ms and 91,000, and three threads for each bulk process 8.6 ms and 100,000, in one run each. Neither was kept.
+
+Half of what is left is the drill's own: it sent 1% of renewals over 4 ms late, in every variant.

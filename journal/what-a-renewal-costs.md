@@ -26,3 +26,25 @@ The last two rows are within the noise of the second. So each also ran twice for
 A ninth of one small shard's CPU was not worth either price.
 
 **Not built.** Routers could hold writes back, to spare the leader a wake-up for each arrival, but [the two delays would add](fewer-commits.md).
+
+## The monitor thread, and the time that is spare
+
+The shard still took 1.5 cores or more, against an aim of 1.2. A follower made 14 switches between threads for each commit, where the message and the sync need three.
+
+**Loose timers.** Go's monitor sleeps for 20 µs at a time after a sync has woken it. Linux lets a thread's timers ring late by its *timer slack*, so 300 µs of that turns a dozen polls into two.
+Only root may set it for another thread, and the monitor starts before any of our code. But it is inherited, so the supervisor sets it on the thread that starts a replica. A replica that is started by hand goes without.
+We feared for large writes, whose frames wait for a goroutine that the monitor must free from behind the sync. Two clusters side by side, with 200 pods a second that do not pack, had medians of 3.9 and 4.0 ms, and then 7.5 and 7.4.
+Routers gained nothing, since their system calls do not wake the monitor.
+
+**Leisure.** In a calm cluster the p99 is 6 ms and the gate 10. Beside a flood on six cores nothing is spare. So a batch gathers for longer only while nearly every commit takes under 3 ms.
+
+These ran on the rig for 5 s, twice each in turn, on a quiet machine. The slack was set for all processes, and the leisure was 1 ms on top of 2.
+
+| 6,000 renewals a second | Cores | p50, ms | p99, ms |
+|---|---|--:|---|
+| Before | 1.95, 1.72 | 3.3 | 7.5, 6.0 |
+| Loose timers | 1.53, 1.31 | 3.3 | 7.2, 6.1 |
+| Leisure | 1.44, 1.37 | 4.5 | 7.6, 7.2 |
+| **Both** | 1.25, 1.08 | 4.6 | 7.8, 7.3 |
+
+On six flooded cores that first form kept half of its leisure, and the median rose from 3.7 to 4.2 ms. So the leisure now returns four times more slowly, and is 1.5 ms on top of 1.5.
