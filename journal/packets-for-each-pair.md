@@ -11,7 +11,7 @@ Those from four busy cores have good counts and poor times.
 
 | Change | Why it is safe |
 |---|---|
-| A stripe's leader passes each answer of the ordering group to its followers, with the news of the commit. They hang up on that group | They dial it when entries stop running or the leader goes, so they still know whether they could lead |
+| A stripe's leader passes each answer of the ordering group to its followers, with the news of the commit. They hang up on that group | They dial it when their leader says that it cannot, so they still know whether they could lead. At first any stall made them dial, which with 200 stripes would have met each election there with 800 handshakes |
 | Clients of many groups hang up on followers while all is well | They dial again at any doubt, and stay connected while one replica is out of reach |
 | A wide bulk shard's stripes beat slowly while their batches are small | Only a silent leader's failover is longer, by 150 ms |
 | Periodic chores share wake-ups, and a busy link sends no ping | |

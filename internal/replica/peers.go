@@ -26,7 +26,8 @@ const (
 	frameRelayed // an append that is passed on
 	frameDigest
 	frameCommonIndex
-	frameDirectives
+	frameDirectives     // that a stripe's leader has had from the ordering group
+	frameOrderUnreached // by a stripe's leader
 )
 
 const chunkBytes = 256 << 10
@@ -139,6 +140,10 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		if kind == frameDigest {
 			c.comparer.hearDigest(from, payload)
+			continue
+		}
+		if kind == frameOrderUnreached && c.stripe != nil {
+			c.stripe.order.Wake()
 			continue
 		}
 		if kind == frameDirectives && c.stripe != nil {

@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -29,7 +30,7 @@ const (
 	// The budget does not see their bytes either. So once none has run for stalledAfter, it takes no more than this.
 	stalledAfter, maxStalledBytes = 250 * time.Millisecond, 4 << 20
 	// A follower hears of revisions from its leader, and hangs up on the ordering group once it has not needed that for this long.
-	orderRestsAfter = 3 * time.Second
+	orderRestsAfter = 30 * time.Second
 	// A read waits this long for a report's answer that is on its way, before the replica asks the ordering group itself.
 	answerWithin = 25 * time.Millisecond
 	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
@@ -228,11 +229,15 @@ func (s *stripe) reportLoop() {
 func (s *stripe) passOn(directives []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.tellPeersLocked(frameDirectives, directives, !s.self.Shard.LeadersOnly())
+}
+
+func (s *stripe) tellPeersLocked(kind link.Kind, payload []byte, atOnce bool) {
 	for _, p := range s.peers {
 		if p.conn == nil {
 			continue
 		}
-		if p.conn.Queue(frameDirectives, func(b []byte) []byte { return append(b, directives...) }); !s.self.Shard.LeadersOnly() {
+		if p.conn.Queue(kind, func(b []byte) []byte { return append(b, payload...) }); atOnce {
 			p.conn.Flush()
 		}
 	}

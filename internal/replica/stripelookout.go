@@ -12,8 +12,9 @@ const (
 	// A leader whose entries have not run for this long is not committing, and hands over if it has not reached the
 	// ordering group either. A follower owns up in half the time, so an outage of that group moves no leader.
 	strandedAfter = 2 * time.Second
-	// A follower whose entries have not run for this long finds out whether it could reach that group.
-	doubtAfter = 400 * time.Millisecond
+	// A leader that has not reached that group for this long has its followers find out whether they could.
+	// An election there takes less, and must not meet a handshake from every replica of every stripe.
+	doubtAfter = 600 * time.Millisecond
 	// A leader that has run no entry for this long tells routers so, and reads of other stripes stop waiting for its writes.
 	stoppedAfter = 2300 * time.Millisecond
 )
@@ -50,12 +51,13 @@ func (s *stripe) lookOutLocked(n *consensus.Node, now time.Duration) {
 	order, patience := s.order.View(), strandedAfter
 	if order.Healthy || order.Resting {
 		l.reachedAt = now
-	}
-	if l.reachedAt != now || now-l.ranAt > doubtAfter || n.Status().Leader == 0 {
-		s.order.Wake()
+	} else {
+		s.order.Wake() // so that it rests only after reaching the group
 	}
 	if !leads {
 		patience /= 2
+	} else if now-l.reachedAt > doubtAfter {
+		s.tellPeersLocked(frameOrderUnreached, nil, false)
 	}
 	if now-l.reachedAt > patience {
 		n.Stranded()
