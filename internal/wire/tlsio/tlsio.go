@@ -12,9 +12,12 @@ const (
 	recordBytes = 16 << 10
 	// gatherBytes of records are written at once. With more, the peer would wait for the sender's cipher.
 	gatherBytes = 128 << 10
+	// The last tailBytes of a Write are not worth a system call and a wake-up of their own.
+	tailBytes   = 48 << 10
+	bufferBytes = gatherBytes + tailBytes + 2*recordBytes
 )
 
-var buffers = sync.Pool{New: func() any { return new([gatherBytes + 2*recordBytes]byte) }}
+var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
 
 // A Conn is a tls.Conn on which only one goroutine at a time may call Write, and one Read.
 type Conn struct {
@@ -44,11 +47,11 @@ func (c *Conn) Write(p []byte) (int, error) {
 	if err := c.Handshake(); err != nil { // whose messages must not wait
 		return 0, err
 	}
-	buffer := buffers.Get().(*[gatherBytes + 2*recordBytes]byte)
+	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
-	_ = c.socket.gatherIn(buffer[:0]) // there is nothing to write yet
+	_ = c.socket.gatherIn(buffer[:0], len(p)) // there is nothing to write yet
 	n, err := c.Conn.Write(p)
-	if last := c.socket.gatherIn(nil); err == nil {
+	if last := c.socket.gatherIn(nil, 0); err == nil {
 		err = last
 	}
 	return n, err
@@ -59,16 +62,17 @@ type gatherer struct {
 	scooper
 	mu      sync.Mutex // since a Read may write too
 	records []byte     // nil unless it is gathering
+	left    int        // about how many bytes are still to come
 }
 
 // gatherIn writes what has gathered, and has further records go to buffer, or straight out if that is nil.
-func (g *gatherer) gatherIn(buffer []byte) (err error) {
+func (g *gatherer) gatherIn(buffer []byte, bytes int) (err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.records) > 0 {
 		_, err = g.Conn.Write(g.records)
 	}
-	g.records = buffer
+	g.records, g.left = buffer, bytes
 	return err
 }
 
@@ -78,7 +82,7 @@ func (g *gatherer) Write(record []byte) (n int, err error) {
 	if g.records == nil {
 		return g.Conn.Write(record)
 	}
-	if g.records = append(g.records, record...); len(g.records) >= gatherBytes {
+	if g.records, g.left = append(g.records, record...), g.left-len(record); len(g.records) >= gatherBytes && len(g.records)+g.left > gatherBytes+tailBytes {
 		_, err = g.Conn.Write(g.records)
 		g.records = g.records[:0]
 	}
