@@ -14,10 +14,11 @@ import (
 // A relayer is a replica's part in what package relay describes, as a leader and as a follower. All but its loop needs the core's lock.
 type relayer struct {
 	*opening
-	peers   map[uint64]*peer // the core's
-	planner relay.Planner
-	jobs    *mailbox[relayJob]
-	until   time.Duration // until when beacons say that this follower relays
+	peers     map[uint64]*peer // the core's
+	planner   relay.Planner
+	jobs      *mailbox[relayJob]
+	until     time.Duration // until when beacons say that this follower relays
+	fullUntil time.Duration // until when this leader counts its link as too small for two copies of the log
 }
 
 func newRelayer(o *opening, peers map[uint64]*peer) *relayer {
@@ -27,7 +28,7 @@ func newRelayer(o *opening, peers map[uint64]*peer) *relayer {
 // send sends a message to a peer, by way of another if it may and that spares this machine's link.
 func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 	var via uint64
-	if mayRelay {
+	if mayRelay && r.needsRelay() {
 		via = r.planner.Route(m.Raft, r.now(), func(id uint64) bool { return r.peers[id] != nil && r.peers[id].conn != nil })
 	}
 	if via == 0 {
@@ -37,6 +38,16 @@ func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 	m.Raft = relay.Strip(m.Raft)
 	r.metrics.relayed.Add(float64(len(m.Raft.GetEntries())))
 	r.peers[via].conn.Send(frameRelay, m.Append)
+}
+
+// needsRelay reports whether a relay is worth the pause that its loss would cause. A flood's always is, and a critical shard's never.
+func (r *relayer) needsRelay() bool {
+	const fullFor = 30 * time.Second
+	policy := r.self.Shard.Class.Policy()
+	if !policy.Floods && !policy.Protected && r.linkTaken() {
+		r.fullUntil = r.now() + fullFor
+	}
+	return policy.Floods || r.now() < r.fullUntil
 }
 
 // linkTaken reports whether the log leaves no room on this machine's link for a feed.
