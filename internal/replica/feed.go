@@ -42,6 +42,9 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Brief: true}, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
+			if r.conn.Remote() {
+				r.link.passedOn.Add(int64(len(changes.Events)))
+			}
 			r.metrics.changesSent.Add(float64(len(changes.Events)))
 			if ended = reply.Code != shardapi.OK || found && !request.Follow || r.now() >= deadline; ended {
 				r.reply(q, reply)

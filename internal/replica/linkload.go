@@ -2,6 +2,7 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,6 +16,9 @@ type linkLoad struct {
 	measuredAt time.Duration
 	sent       procfs.NetDev
 	perSecond  int64
+
+	passedOn atomic.Int64 // bytes that this replica has relayed or fed since the last measurement
+	byOthers int64        // perSecond without those
 }
 
 // sentPerSecond returns the recent rate of the busiest network device, in bytes, or 0 where there is no /proc.
@@ -27,6 +31,14 @@ func (l *linkLoad) sentPerSecond(now time.Duration) int64 {
 		go l.measure(elapsed)
 	}
 	return l.perSecond
+}
+
+// othersPerSecond is sentPerSecond without what this replica relays and feeds, which another could.
+func (l *linkLoad) othersPerSecond(now time.Duration) int64 {
+	l.sentPerSecond(now)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.byOthers
 }
 
 func (l *linkLoad) measure(elapsed time.Duration) {
@@ -43,4 +55,5 @@ func (l *linkLoad) measure(elapsed time.Duration) {
 		}
 	}
 	l.sent, l.perSecond = sent, int64(float64(most)/elapsed.Seconds())
+	l.byOthers = (l.byOthers + max(0, l.perSecond-int64(float64(l.passedOn.Swap(0))/elapsed.Seconds()))) / 2
 }

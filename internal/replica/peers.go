@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/netpace"
 )
@@ -28,6 +30,7 @@ const (
 	frameCommonIndex
 	frameDirectives     // that a stripe's leader has had from the ordering group
 	frameOrderUnreached // by a stripe's leader
+	frameLinkLoad
 )
 
 const chunkBytes = 256 << 10
@@ -37,6 +40,7 @@ type peer struct {
 	*topology.Replica
 	ctx  context.Context // ends when it leaves the group, or gets another address
 	part context.CancelFunc
+	load atomic.Int64 // what its machine sends in a second for other shards, as it last said
 
 	// The core's lock guards these.
 	conn      *link.Conn // nil while there is none
@@ -136,6 +140,11 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		if kind == frameDiskRoom {
 			c.hearDiskRoom(from, payload)
+			continue
+		}
+		if kind == frameLinkLoad {
+			r := codec.NewReader(payload)
+			p.load.Store(r.Int())
 			continue
 		}
 		if kind == frameDigest {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/relay"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 )
 
@@ -16,20 +17,22 @@ type relayer struct {
 	*opening
 	peers     map[uint64]*peer // the core's
 	planner   relay.Planner
+	load      *linkLoad
+	toldAt    time.Duration // of that load
 	jobs      *mailbox[relayJob]
 	until     time.Duration // until when beacons say that this follower relays
 	fullUntil time.Duration // until when this leader counts its link as too small for two copies of the log
 }
 
-func newRelayer(o *opening, peers map[uint64]*peer) *relayer {
-	return &relayer{opening: o, peers: peers, jobs: newMailbox[relayJob]()}
+func newRelayer(o *opening, peers map[uint64]*peer, load *linkLoad) *relayer {
+	return &relayer{opening: o, peers: peers, load: load, jobs: newMailbox[relayJob]()}
 }
 
 // send sends a message to a peer, by way of another if it may and that spares this machine's link.
-func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
+func (r *relayer) send(to *peer, m consensus.Message, unstriped bool) {
 	var via uint64
-	if mayRelay && r.needsRelay() {
-		via = r.planner.Route(m.Raft, r.now(), func(id uint64) bool { return r.peers[id] != nil && r.peers[id].conn != nil })
+	if unstriped && r.needsRelay() {
+		via = r.planner.Route(m.Raft, r.now(), r.mayRelay)
 	}
 	if via == 0 {
 		to.conn.Send(frameMessage, m.Append)
@@ -38,6 +41,33 @@ func (r *relayer) send(to *peer, m consensus.Message, mayRelay bool) {
 	m.Raft = relay.Strip(m.Raft)
 	r.metrics.relayed.Add(float64(len(m.Raft.GetEntries())))
 	r.peers[via].conn.Send(frameRelay, m.Append)
+}
+
+// mayRelay passes over a follower whose machine sends much more for other shards than another's does.
+// A flood gives way to those, so the follower behind it would get only what they leave.
+func (r *relayer) mayRelay(id uint64) bool {
+	const muchMore = 16 << 20
+	p := r.peers[id]
+	if p == nil || p.conn == nil {
+		return false
+	}
+	for _, other := range r.peers {
+		if other.conn != nil && p.load.Load() > other.load.Load()+muchMore {
+			return false
+		}
+	}
+	return true
+}
+
+// tellLoad tells a bulk shard's leader on another machine how busy this one's link is.
+func (r *relayer) tellLoad(n *consensus.Node) {
+	if now := r.now(); now-r.toldAt >= beaconEvery && r.self.Shard.Class.Policy().Floods && len(r.self.Shard.Served().Stripes) == 0 {
+		r.toldAt = now
+		if p := r.peers[n.Status().Leader]; p != nil && p.conn != nil && p.conn.Remote() {
+			load := r.load.othersPerSecond(now)
+			p.conn.Send(frameLinkLoad, func(b []byte) []byte { return codec.AppendInt(b, load) })
+		}
+	}
 }
 
 // needsRelay reports whether a relay is worth the pause that its loss would cause. A flood's always is, and a critical shard's never.
@@ -98,6 +128,7 @@ func (r *relayer) loop() {
 				synced, _ = r.log.Entries(lo, hi, math.MaxUint64)
 			}
 			if relay.Fill(job.Raft, append(synced, job.unsynced...)) {
+				r.load.passedOn.Add(int64(relay.DataBytes(job.Raft)))
 				job.to.Send(frameRelayed, job.Append)
 			}
 		}

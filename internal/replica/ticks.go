@@ -95,6 +95,7 @@ func (c *core) tickLoop() {
 			c.ticks.ring(n, c.now())
 			c.proposer.Tick(n, c.now())
 			c.proposer.WatchFollowers(n, c.log.BytesThrough, c.now())
+			c.relayer.tellLoad(n)
 			c.sendBeaconsLocked(false)
 		})
 	}

@@ -65,8 +65,8 @@ func (p *Planner) find(id uint64) *follower {
 	return nil
 }
 
-// Route returns the follower through which a message should go, or 0. reachable says whether the leader can send to one.
-func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id uint64) bool) uint64 {
+// Route returns the follower through which a message should go, or 0. mayRelay says whether one is reachable, and has a link that suits.
+func (p *Planner) Route(m *raftpb.Message, now time.Duration, mayRelay func(id uint64) bool) uint64 {
 	if m.GetType() != raftpb.MsgApp {
 		return 0
 	}
@@ -82,16 +82,16 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 		to.via.benchedUntil, p.nextTrial = now+slowFor, now+trialEvery
 	}
 	able := func(f *follower, sent uint64) bool {
-		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && now >= f.benchedUntil && reachable(f.id)
+		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && now >= f.benchedUntil && mayRelay(f.id)
 	}
 	// A slow follower does not take the role for one that is ahead of it.
 	fit := func(f *follower) bool { return !p.relays(f) && (f.acked >= to.acked || !f.slow(now)) }
-	bytes, last := dataBytes(m), Last(m)
+	bytes, last := DataBytes(m), Last(m)
 	large := bytes >= leastBytes
 	// Raft sends to the followers in a fixed order. A slow one must be able to go through one that is about to get the append,
 	// or the leader's link would stay full for as long as the first is behind the second.
 	has := func(f *follower) bool {
-		return able(f, last) || to.slow(now) && f.acked > to.acked && able(f, m.GetIndex())
+		return able(f, last) || (to.slow(now) && f.acked > to.acked || !mayRelay(to.id)) && able(f, m.GetIndex())
 	}
 	switch {
 	case !to.onTime(now):
@@ -154,7 +154,8 @@ func (f *follower) onTime(now time.Duration) bool {
 	return now >= f.lateUntil
 }
 
-func dataBytes(m *raftpb.Message) (n int) {
+// DataBytes returns the size of an append's entries.
+func DataBytes(m *raftpb.Message) (n int) {
 	for _, e := range m.GetEntries() {
 		n += len(e.GetData())
 	}

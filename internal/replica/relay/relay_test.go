@@ -124,7 +124,7 @@ func TestOnlyTheEntriesThatWereMeantAreFilledIn(t *testing.T) {
 		{appendTo(2, 5, 10, 1), false},
 	} {
 		m := Strip(meant)
-		if dataBytes(m) > 0 || Fill(m, try.own.GetEntries()) != try.want || try.want && !proto.Equal(m, meant) {
+		if DataBytes(m) > 0 || Fill(m, try.own.GetEntries()) != try.want || try.want && !proto.Equal(m, meant) {
 			t.Errorf("with %v it became %v", try.own, m)
 		}
 	}

@@ -64,3 +64,20 @@ func TestARelayThatCarriesAFullFloodHasNoTrial(t *testing.T) {
 		t.Errorf("appends went through %v", through)
 	}
 }
+
+func TestTheRoleGoesToTheOnlyFollowerThatMayRelay(t *testing.T) {
+	l := newLeader(2, 3)
+	for _, only := range []uint64{2, 2, 3, 3, 3, 2, 2} {
+		var relay uint64
+		for range 2 { // a change takes one append
+			relay = 0
+			for _, to := range l.followers {
+				relay = max(relay, l.Route(appendTo(to, l.term, l.last, leastBytes), l.now, func(id uint64) bool { return id == only }))
+			}
+			l.last++
+		}
+		if relay != only {
+			t.Fatalf("append %d went through %d, not %d", l.last, relay, only)
+		}
+	}
+}
