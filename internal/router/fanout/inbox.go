@@ -44,22 +44,10 @@ func giveTurns[T any](items []T, spare time.Duration, prepare func(T) *stream) {
 				claimed = append(claimed, s.conn)
 			}
 		}
-		serve(claimed, deadline, spare)
-		claimed = claimed[:0]
-	}
-}
-
-// serve writes claimed connections in turn. Those that are left at the deadline go to two goroutines, which
-// have as long again. So a page takes as few threads as can send it in a few milliseconds, and not one for each connection.
-func serve(claimed []Stream, deadline time.Time, spare time.Duration) {
-	for i, conn := range claimed {
-		if left := claimed[i:]; spare > 0 && len(left) > 2 && time.Until(deadline) <= 0 {
-			for half := range slices.Chunk(slices.Clone(left), (len(left)+1)/2) {
-				go func() { serve(half, time.Now().Add(spare), spare) }()
-			}
-			return
+		for _, conn := range claimed {
+			conn.Serve(deadline)
 		}
-		conn.Serve(deadline)
+		claimed = claimed[:0]
 	}
 }
 
