@@ -4,9 +4,17 @@ import (
 	"bytes"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
+
+// sharesEdits reports whether enough routers take changes over this replica's link to be worth making edits for.
+// Only the normal class has large values that are updated often.
+func (c *core) sharesEdits() bool {
+	const several = 4
+	return c.farFeeds.Load() >= several && c.self.Shard.Class == topology.Normal
+}
 
 // startChanges gives a request for changes a goroutine.
 func (r *reader) startChanges(q question) {
@@ -39,7 +47,7 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 		}
 		q.Body = request.Append(q.Body[:0])
 		next := r.now()
-		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Brief: true}, func(reply shardapi.Reply) {
+		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Brief: true, Edits: q.Held != nil && r.sharesEdits()}, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
 			if r.conn.Remote() {

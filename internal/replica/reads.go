@@ -59,6 +59,10 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
+	if purpose == link.Feed && conn.Remote() {
+		c.farFeeds.Add(1)
+		defer c.farFeeds.Add(-1)
+	}
 	var linearizable []question // those that came together share one barrier
 	for {
 		kind, payload, err := conn.Receive()

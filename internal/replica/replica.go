@@ -76,6 +76,7 @@ type process struct {
 	started  time.Time
 	metrics  metrics
 	link     linkLoad
+	farFeeds atomic.Int32 // connections for feeds from other machines
 
 	diskReserve    diskReserve
 	lastDifference atomic.Pointer[difference]

@@ -97,14 +97,15 @@ func (x *execution) listDictionaries() {
 
 // An unpacker is the part of an execution that deals with packed values.
 type unpacker struct {
-	askerHolds   []packing.ID
-	askerIsBrief bool
-	brief        brief.Writer
-	omit         func(kv *etcdwire.KeyValue, previous bool)
-	omitting     etcdwire.KeyValue
-	omitted      int       // bytes of the reply
-	plain        [2][]byte // room for a value and for the one that it replaced
-	damaged      bool      // a value did not unpack, so the reply must not be sent
+	askerHolds      []packing.ID
+	askerTakesEdits bool
+	askerIsBrief    bool
+	brief           brief.Writer
+	omit            func(kv *etcdwire.KeyValue, previous bool)
+	omitting        etcdwire.KeyValue
+	omitted         int       // bytes of the reply
+	plain           [2][]byte // room for a value and for the one that it replaced
+	damaged         bool      // a value did not unpack, so the reply must not be sent
 }
 
 // unpackCost is how many bytes can be copied in the time that one is unpacked.

@@ -43,7 +43,7 @@ func (s *shard) readUnpacking(set packing.Set, op shardapi.Op, body []byte) shar
 	if op != shardapi.OpChanges && !op.AnswersWithPage() {
 		set = nil
 	}
-	reply, err := s.ReadFor(Asker{Dictionaries: set.IDs(), Brief: true}, op, body, nil), error(nil)
+	reply, err := s.ReadFor(Asker{Dictionaries: set.IDs(), Brief: true, Edits: true}, op, body, nil), error(nil)
 	switch {
 	case reply.Code != shardapi.OK || set == nil && op != shardapi.OpChanges:
 	case op == shardapi.OpChanges:

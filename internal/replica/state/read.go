@@ -39,6 +39,8 @@ type Asker struct {
 	Dictionaries []packing.ID
 	// Brief asks for changes in the form of package brief.
 	Brief bool
+	// Edits lets large values in that form be edits to the previous ones. It pays only if several askers want the same changes.
+	Edits bool
 	// Omit, unless it is nil, may put a reference in place of a value of a get or a change, if the asker holds that.
 	Omit func(kv *etcdwire.KeyValue, previous bool)
 	// GoesOn, unless it is nil, is called between the steps of a long read, with no lock held. If it reports false, the answer is Resend.
@@ -56,6 +58,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	}
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsBrief, x.omit = asker.MostWork, asker.Dictionaries, asker.Brief, asker.Omit
+	x.askerTakesEdits = asker.Edits
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
@@ -306,7 +309,9 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 	var revision, events int64 // of the last event, and how many that has had
 	var size, sizeBefore int   // of the events once unpacked, and of those before that revision
 	revisionStart, most := len(x.out), min(cmp.Or(request.RevisionBytes, MaxResponseBytes), MaxResponseBytes)
-	x.brief.Reset()
+	if x.brief.Reset(); x.askerTakesEdits && request.PrevKV {
+		x.makeEdits(request)
+	}
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
 		if size > most {
 			return false
@@ -329,23 +334,34 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 	return through, ok
 }
 
+// replaced returns the version that a change's event has as its previous one, or nil.
+func (x *execution) replaced(v *mvcc.Version) *mvcc.Version {
+	if v.Create() == v.Mod || v.Mod <= x.kept {
+		return nil
+	}
+	return x.reader.Replaced(v)
+}
+
 // appendEvent returns the size that the event has for a client.
 func (x *execution) appendEvent(v *mvcc.Version, withPrev bool) (size int) {
-	start, kv := len(x.out), v.KeyValue()
-	x.fitToAsker(&x.plain[0], &kv)
 	var prev *etcdwire.KeyValue
-	if withPrev && v.Create() != v.Mod && v.Mod > x.kept {
-		if old := x.reader.Replaced(v); old != nil {
-			prev = new(old.KeyValue())
+	var edits []byte
+	if withPrev {
+		if old := x.replaced(v); old != nil {
+			if prev = new(old.KeyValue()); x.askerTakesEdits {
+				edits = x.editsOf(v, old)
+			}
 			x.fitToAsker(&x.plain[1], prev)
 		}
 	}
+	start, kv := len(x.out), v.KeyValue()
+	x.fitToAsker(&x.plain[0], &kv)
 	size = etcdwire.PlainEventSize(&kv, prev)
 	if x.omitHeld(&kv, false); prev != nil {
 		x.omitHeld(prev, true)
 	}
 	if x.askerIsBrief {
-		x.out = x.brief.Append(x.out, &kv, prev)
+		x.out = x.brief.Append(x.out, &kv, prev, edits)
 	} else {
 		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
 	}

@@ -81,6 +81,7 @@ type Store struct {
 	pins    pins
 	tenants tenants
 	waiters waiters
+	edits   sharedEdits
 	stats   atomic.Pointer[Stats]
 	behind  atomic.Bool
 }

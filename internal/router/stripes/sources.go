@@ -18,8 +18,8 @@ import (
 
 const (
 	// A source has one read under way, and the slowest holds up the merge. So each reads ahead by pagesAhead
-	// pages, within its share of bytesAhead.
-	pagesAhead       = 2
+	// pages, within its share of bytesAhead. A page has only 50 changes of pods.
+	pagesAhead       = 10
 	bytesAhead       = 32 << 20
 	leastSourceBytes = 128 << 10
 	// Each changed stripe costs a request. So when the frontier shows several, the tail pauses this long for each

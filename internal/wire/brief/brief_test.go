@@ -32,7 +32,7 @@ func mixedPage(set packing.Set, changes int) (page, events []byte) {
 				kv.Value, kv.Packed = value, true
 			}
 		}
-		page = w.Append(page, &kv, prev)
+		page = w.Append(page, &kv, prev, nil)
 	}
 	return End(page, len(events)), events
 }

@@ -21,7 +21,11 @@ const (
 )
 
 // A Change is a key-value and the one that it replaced, which is zero if there is none.
-type Change struct{ KV, Prev etcdwire.KeyValue }
+type Change struct {
+	KV, Prev  etcdwire.KeyValue
+	Edits     []byte // if there are any, they make KV's value of Prev's
+	PrevEdits []byte // a series that makes the previous value of the one that Prev has
+}
 
 func (c *Change) prev() *etcdwire.KeyValue {
 	if len(c.Prev.Key) == 0 {
@@ -71,7 +75,8 @@ func Expand(b, page []byte, dictionaries packing.Set, restore func([]Change) err
 type block struct {
 	changes []Change
 	keys    []byte
-	size    int // once expanded
+	rooms   [2][]byte // for edited values
+	size    int       // once expanded
 }
 
 var blocks = sync.Pool{New: func() any { return &block{changes: make([]Change, blockChanges)} }}
@@ -79,7 +84,9 @@ var blocks = sync.Pool{New: func() any { return &block{changes: make([]Change, b
 func (k *block) measure() int {
 	k.size = 0
 	for i := range k.changes {
-		k.size += etcdwire.PlainEventSize(&k.changes[i].KV, k.changes[i].prev())
+		c := &k.changes[i]
+		size, prevSize := c.valueSizes()
+		k.size += etcdwire.EventSizeWith(&c.KV, c.prev(), size, prevSize)
 	}
 	return k.size
 }
@@ -90,6 +97,11 @@ func (k *block) expand(room []byte, dictionaries packing.Set) (err error) {
 		c := &k.changes[i]
 		if c.KV.Held || c.Prev.Held {
 			return codec.ErrMalformed
+		}
+		if len(c.Edits)+len(c.PrevEdits) > 0 {
+			if err := c.applyEdits(&k.rooms, dictionaries); err != nil {
+				return err
+			}
 		}
 		if room, err = etcdwire.AppendPlainEvent(room, &c.KV, c.prev(), dictionaries); err != nil {
 			return err
@@ -120,6 +132,9 @@ func (r *reader) fill(k *block) error {
 		k.changes, k.keys = k.changes[:len(k.changes)+1], append(k.keys, r.last.key...)
 		c := &k.changes[len(k.changes)-1]
 		r.readKeyValue(&c.KV, k.keys[start:], r.last.revision, flags)
+		if flags&edited == edited {
+			c.Edits, c.KV.Value, c.KV.Packed, c.KV.Held = c.KV.Value, nil, false, false
+		}
 		if flags >>= prevShift; flags&present != 0 {
 			r.readKeyValue(&c.Prev, c.KV.Key, c.KV.Mod-r.Int(), flags)
 		}

@@ -1,7 +1,7 @@
 // Package brief is the form in which changes travel from a replica to a router.
 //
 // A replica writes each change once for every router, so the form is quick to write, and leaves nothing
-// for a compressor: values stay packed or are left out, and the rest is told by how it differs from the change before.
+// for a compressor: values stay packed, are edits or are left out, and the rest is told by how it differs from the change before.
 // Each change is, in varints but for the first:
 //
 //	a byte of flags
@@ -28,6 +28,8 @@ const (
 	held
 	otherLease // than the key-value before
 
+	edited = packed | held // the value is edits to the previous one
+
 	prevShift = 4
 	sizeBytes = 4
 )
@@ -41,8 +43,12 @@ type Writer struct {
 // Reset begins a page.
 func (w *Writer) Reset() { *w = Writer{key: w.key[:0]} }
 
-// Append is etcdwire.AppendEvent.
-func (w *Writer) Append(b []byte, kv, prev *etcdwire.KeyValue) []byte {
+// Append is etcdwire.AppendEvent. Any edits take the place of kv's value, unless that is held.
+func (w *Writer) Append(b []byte, kv, prev *etcdwire.KeyValue, edits []byte) []byte {
+	if edits != nil && !kv.Held {
+		kv = new(*kv)
+		kv.Value, kv.Packed, kv.Held = edits, true, true
+	}
 	start, shared := len(b), sharedBytes(w.key, kv.Key)
 	b = codec.AppendBytes(codec.AppendUint(append(b, 0), uint64(shared)), kv.Key[shared:])
 	b, flags := w.appendKeyValue(codec.AppendInt(b, kv.Mod-w.revision), kv)

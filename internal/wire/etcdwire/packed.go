@@ -125,7 +125,18 @@ func UnpackKeyValues(b, kvs []byte, dictionaries packing.Set) (_ []byte, err err
 
 // PlainEventSize returns how many bytes AppendPlainEvent adds.
 func PlainEventSize(kv, prev *KeyValue) int {
-	size := plainFieldsSize(kv, prev)
+	if prev == nil {
+		return EventSizeWith(kv, nil, PlainSize(kv.Value, kv.Packed), 0)
+	}
+	return EventSizeWith(kv, prev, PlainSize(kv.Value, kv.Packed), PlainSize(prev.Value, prev.Packed))
+}
+
+// EventSizeWith is PlainEventSize for values of other sizes.
+func EventSizeWith(kv, prev *KeyValue, valueBytes, prevBytes int) int {
+	size := sizeBytes(kv.sizeWith(valueBytes))
+	if prev != nil {
+		size += sizeBytes(prev.sizeWith(prevBytes))
+	}
 	if kv.Version == 0 {
 		size += sizeInt(1)
 	}

@@ -1,12 +1,14 @@
 package held
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"sort"
 	"sync"
 
 	"example.com/keyspace.git/internal/wire/brief"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -28,16 +30,18 @@ type Fed struct {
 
 // A mark says where in its slab a value is.
 type mark struct {
-	revision int64
-	key      uint64 // its hash
-	offset   uint32
-	size     uint16
-	packed   bool
+	revision   int64
+	key        uint64 // its hash
+	offset     uint32
+	size       uint16
+	seriesSize uint16 // of the edits that follow it, and make the value of this revision
+	packed     bool
 }
 
 // A lookup is a reference to the Fed, on its way to being replaced.
 type lookup struct {
 	kv         *etcdwire.KeyValue
+	series     *[]byte
 	key, form  uint64
 	slab, mark int
 }
@@ -92,23 +96,29 @@ func (f *Fed) Take(own *Own, expand func(restore func([]brief.Change) error) err
 func (f *Fed) restore(changes []brief.Change, own *Own, seen int64) error {
 	f.pending = f.pending[:0]
 	for i := range changes {
-		kv, prev := &changes[i].KV, &changes[i].Prev
-		if f.last = max(f.last, kv.Mod); kv.Held && !f.copyFrom(own, kv) {
+		c := &changes[i]
+		if f.last = max(f.last, c.KV.Mod); c.KV.Held && !f.copyFrom(own, &c.KV) || c.Prev.Held && !f.restorePrev(c, own) {
 			return ErrGone
 		}
-		if f.from != 0 && kv.Mod > seen && suitsFed(kv) {
-			f.keep(kv)
-		}
-		if !prev.Held {
-			continue
-		}
-		if to, form := parseReference(prev.Value); to == toFed {
-			f.pending = append(f.pending, lookup{kv: prev, key: hashOf(prev.Key), form: form})
-		} else if !f.copyFrom(own, prev) {
-			return ErrGone
+		if f.from != 0 && c.KV.Mod > seen && (len(c.Edits) > 0 || suitsFed(&c.KV)) {
+			f.keep(c)
 		}
 	}
 	return f.lookUp(f.pending)
+}
+
+// restorePrev may leave the value to be looked up with others.
+func (f *Fed) restorePrev(c *brief.Change, own *Own) bool {
+	to, form := parseReference(c.Prev.Value)
+	if to != toFed {
+		return f.copyFrom(own, &c.Prev)
+	}
+	l := lookup{kv: &c.Prev, series: &c.PrevEdits, key: hashOf(c.Prev.Key), form: form}
+	if len(c.Edits) > 0 { // it is kept with them
+		return f.lookUp([]lookup{l}) == nil
+	}
+	f.pending = append(f.pending, l)
+	return true
 }
 
 func (f *Fed) copyFrom(own *Own, kv *etcdwire.KeyValue) bool {
@@ -118,15 +128,26 @@ func (f *Fed) copyFrom(own *Own, kv *etcdwire.KeyValue) bool {
 	}) == nil
 }
 
-func (f *Fed) keep(kv *etcdwire.KeyValue) {
-	s, _ := f.shelf.room(len(kv.Value))
+func (f *Fed) keep(c *brief.Change) {
+	whole, seriesBytes := &c.KV, 0
+	if len(c.Edits) > 0 {
+		whole, seriesBytes = &c.Prev, len(c.PrevEdits)+binary.MaxVarintLen32+len(c.Edits)
+	}
+	if max(len(whole.Value), seriesBytes) > mostBytes {
+		return // no replica sends that
+	}
+	s, _ := f.shelf.room(len(whole.Value) + seriesBytes)
 	if len(s.marks) == 0 {
 		f.ends = append(f.ends, 0)
 	}
-	f.ends[len(f.ends)-1] = kv.Mod
-	s.marks = append(s.marks, mark{kv.Mod, hashOf(kv.Key), uint32(len(s.data)), uint16(len(kv.Value)), kv.Packed})
-	s.data = append(s.data, kv.Value...)
-	warm.Room(s.data, len(kv.Value))
+	m := mark{revision: c.KV.Mod, key: hashOf(c.KV.Key), offset: uint32(len(s.data)), size: uint16(len(whole.Value)), packed: whole.Packed}
+	if s.data = append(s.data, whole.Value...); len(c.Edits) > 0 {
+		start := len(s.data)
+		s.data = codec.AppendBytes(append(s.data, c.PrevEdits...), c.Edits)
+		m.seriesSize = uint16(len(s.data) - start)
+	}
+	f.ends[len(f.ends)-1], s.marks = m.revision, append(s.marks, m)
+	warm.Room(s.data, len(whole.Value))
 }
 
 // lookUp takes each step for a whole group, so that the misses of the processor's cache overlap.
@@ -146,7 +167,7 @@ func (f *Fed) lookUp(group []lookup) error {
 			return ErrGone
 		}
 	}
-	if slices.ContainsFunc(group, func(l lookup) bool { return l.kv.Packed && formOf(l.kv) != l.form }) {
+	if slices.ContainsFunc(group, func(l lookup) bool { return l.kv.Packed && len(*l.series) == 0 && formOf(l.kv) != l.form }) {
 		return ErrGone
 	}
 	return nil
@@ -163,6 +184,7 @@ func (l *lookup) find(kept []*slab) bool {
 			}
 			if m.key == l.key {
 				l.kv.Value, l.kv.Packed, l.kv.Held = s.data[m.offset:][:m.size], m.packed, false
+				*l.series = s.data[m.offset+uint32(m.size):][:m.seriesSize]
 				warm.Room(l.kv.Value[:0], len(l.kv.Value))
 				return true
 			}
@@ -174,6 +196,7 @@ func (l *lookup) find(kept []*slab) bool {
 
 // formOf sums up a packed value's dictionary and size, and is 0 for a plain one. The router unpacks
 // what it holds only if the replica would have sent it in that form, and so with a dictionary that serves.
+// Edits have a checksum instead.
 func formOf(kv *etcdwire.KeyValue) uint64 {
 	if !kv.Packed {
 		return 0

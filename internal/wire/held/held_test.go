@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,7 @@ type pair struct {
 	omitter   *Omitter
 	own       *Own
 	fed       *Fed
+	edits     bool // updates change little, and may be sent as edits
 }
 
 func newPair(t *testing.T, seed uint64, limitBytes int64) *pair {
@@ -46,6 +48,9 @@ func (p *pair) write(first, keys, size int, own bool) {
 			for kv.Value = make([]byte, size/2*p.random.IntN(2)); len(kv.Value) < size; {
 				kv.Value = append(kv.Value, byte(p.random.Uint32()))
 			}
+			if p.edits && prev.Packed {
+				kv.Value = slices.Insert(p.plain(prev), p.random.IntN(packing.MinValueBytes), kv.Value[max(0, size-20):]...)
+			}
 			if packed, ok := p.set[0].Pack(nil, kv.Key, kv.Value); ok {
 				kv.Value, kv.Packed = packed, true
 			}
@@ -56,6 +61,12 @@ func (p *pair) write(first, keys, size int, own bool) {
 		changes = append(changes, brief.Change{KV: kv, Prev: prev})
 	}
 	p.revisions = append(p.revisions, changes)
+}
+
+func (p *pair) plain(kv etcdwire.KeyValue) []byte {
+	value, err := p.set.Unpack(nil, kv.Key, kv.Value)
+	p.must(err)
+	return value
 }
 
 func (p *pair) must(err error) {
@@ -81,10 +92,14 @@ func (p *pair) page(h *shardapi.Held, from int64) (page, want []byte) {
 				prev = nil
 			}
 			want, _ = etcdwire.AppendPlainEvent(want, &c.KV, prev, p.set)
+			var edits []byte
+			if prev != nil && p.edits && brief.MayEdit(&c.KV, prev) {
+				edits = brief.Edits(p.plain(*prev), p.plain(c.KV), len(c.KV.Value))
+			}
 			if omit(&c.KV, false); prev != nil {
 				omit(prev, true)
 			}
-			page = w.Append(page, &c.KV, prev)
+			page = w.Append(page, &c.KV, prev, edits)
 		}
 	}
 	return brief.End(page, len(want)), want
@@ -131,6 +146,7 @@ func TestEveryReferenceIsReplacedByItsValue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			p, next := newPair(t, seed, slabBytes<<seed), int64(1)
 			for r := p.random; len(p.revisions) < 1500; time.Sleep(time.Millisecond << r.IntN(14)) {
+				p.edits = r.IntN(4) > 0
 				p.get(r.IntN(300), r.IntN(20))
 				for range r.IntN(30) {
 					p.write(r.IntN(300), 1+r.IntN(1+100*(r.IntN(50)/49)), r.IntN(1<<r.IntN(13))+mostBytes*(r.IntN(200)/199), r.IntN(2) == 0)
@@ -177,6 +193,28 @@ func TestAValueCrossesTheLinkOnceAtMost(t *testing.T) {
 	check("gets of what the router wrote", p.get(0, keys), 0)
 	check("the feed of another router's swaps", update(false), stored())
 	check("gets of what that wrote", p.get(0, keys), stored())
+}
+
+func TestUpdatesTravelAsEdits(t *testing.T) {
+	const updates = 40
+	p, sent := newPair(t, 1, 64<<20), 0
+	for p.edits = true; len(p.revisions) < updates; {
+		p.write(0, 1, 8000, false)
+		from := int64(len(p.revisions))
+		page, want := p.page(p.begin(from), from)
+		sent += len(page)
+		p.must(p.take(page, want))
+	}
+	if sent > updates*4000/4 {
+		t.Errorf("%d small updates of a value took %d bytes", updates, sent)
+	}
+	for _, s := range p.fed.shelf.slabs {
+		s.data[len(s.data)-8] ^= 1
+	}
+	p.write(0, 1, 8000, false)
+	if p.take(p.page(p.begin(updates+1), updates+1)) == nil {
+		t.Error("edits were applied to a value that had changed")
+	}
 }
 
 func TestAFeedThatPassedOverAChangeFailsOnce(t *testing.T) {

@@ -197,3 +197,6 @@ func lineageOf(kv *etcdwire.KeyValue) (lineage uint64, fits bool) {
 	}
 	return age<<countBits | count, true
 }
+
+// Place returns the low bits of a logged version's place in the log.
+func (v *Version) Place() uint32 { return v.position }
