@@ -28,3 +28,20 @@ The lease leader's two cores were nearly full for the same reason, at 6,000 rene
 
 A last run destroyed five stores of different stripes, in a flood of 150,000 a second. Four were replaced within 25 s of `heal_after`, and the fifth was still moving when the run ended. No renewal failed, but their p99 was 117 ms.
 As healing began, Events waited for up to 5 s and `status` called the shard down for 10 s. Otherwise `status` answered in 0.5 s.
+
+## The lease leader among 40 routers
+
+Packets between namespaces of one machine are nearly free, so only separate machines can say **which of the lease leader's packets are worth saving.** Five stores of two cores and 20 clients of two, with no flood, are enough.
+
+Each row is three alternating runs of 10 s, at 6,000 renewals a second. The leader's host withheld from 2 to 44% of its time, which decides more than any option does.
+
+| Option | Write p99, ms | Delivery p99, ms |
+|---|---|---|
+| The leader feeds all 40 | 84, 110, 59 | 110, 122, 72 |
+| **Followers feed them** | 75, 50, 63 | 85, 56, 72 |
+| That, with 4 ms between a feed's pages | 63, 103, 157 | 66, 120, 147 |
+| That too, with 5 ms between commits | 102, 69, 51 | 118, 91, 63 |
+
+That alone would not justify a change. But in two pairs of runs of [the largest cluster](the-largest-cluster.md), with 32 routers, the second row took the lease leader from 1.16 and 1.17 cores to 0.72 and 0.70.
+So followers feed a critical shard that has over eight routers. A follower that stalls then delays its routers' watches for up to 1 s, which only the leader's stall did before.
+What is left is one packet for each renewal and nearly one for each answer: a router has only 150 renewals a second, so it has nothing to send together.

@@ -35,3 +35,25 @@ What broke:
 4. **A get took 57 ms at the median, and a swap 60,** with a third of every machine idle.
 
 I had expected memory or snapshots to fail first. A pod stripe's replica held at most 6.2 GB when I looked, and saved its snapshot of 2.7 GB in 4 to 23 s.
+
+## The second runs, of 9efde47a
+
+By then replicas sent packed values as they hold them, and striped lists read ahead. These hosts were noisier: a bare round trip to a store had a p99 of 14 to 362 ms during the flood.
+
+With 32 apiservers, pod watches were still 16 to 18 s late in three runs of 23 s. A feed had one read of 2 MB under way at each stripe, so round trips bounded it.
+With 10 MB, three drills that I looked at were 6 to 10 s late, but the p99 of all was 21 s. The feeds then need 2 GB/s from nine machines, which I think is more than these can send.
+
+One run of 270 s was at full size, with that change and 16 apiservers. A store was destroyed at 34 s, its zone was cut off from 64 to 89 s, and the apiservers listed again from 150 s.
+
+| | |
+|---|---|
+| Renewals | All 3,336,000 stored, p99 53 ms. The bare round trip's was 30 |
+| Events | 149,000 a second, p99 442 ms |
+| Pod writes | 98.5% stored, p99 561 ms |
+| Pod watches | **p99 62 s.** Nine had to list again, and one had not caught up 30 s after its end, which the drill counts as a broken promise |
+| The apiservers' lists | **Up to 213 s,** and 153 began again |
+| Healing | Every group was whole 2 minutes after `heal_after`, with nothing moved to a lease machine. A snapshot of 2.1 GB took 69 s to send |
+| Records of calls | Clean on leases and events. **On pods, one watch fell behind during the zone's cut, and was told "compacted"** |
+
+No answer was wrong. The lists began again because the pods' history shrank from 7 GiB to about 1, under a budget of 25. I did not confirm why.
+The likely cause is the disks, of 24 GB where the manual asks for 90: a shard gives up history when one of its disks is tight, and healing had just put a second pod stripe on one machine.

@@ -29,6 +29,8 @@ const (
 	floodHandicap = 24 << 20
 	// Once a bulk shard's feed brings floodRate, its flood shows in the machines' loads. Those then say more than who leads or relays.
 	floodRate = 2 << 20
+	// Each commit costs a packet for each feed. With more routers than this, they would delay the leader's answers.
+	mostLeaderFeeds = 8
 )
 
 // A rank orders replicas as sources of a feed. Load only breaks ties.
@@ -36,7 +38,7 @@ type rank int
 
 const (
 	sound  rank = iota
-	busy        // it leads a bulk shard on another machine, or its feed was late
+	busy        // it leads a bulk or crowded shard on another machine, or its feed was late
 	taken       // the log needs its link, and followers would fall behind
 	behind      // it could not reach a revision that the leader had
 )
@@ -46,6 +48,7 @@ type offer struct {
 	from          *replica
 	leads, nearby bool // nearby is on the router's own machine
 	leadsFlood    bool // it leads a bulk shard
+	crowded       bool // it leads a critical shard that has many routers
 	linkTaken     bool
 	sentPerSecond int64 // by its machine
 	awaitsFlood   bool  // its machine is meant to lead a bulk shard
@@ -87,10 +90,15 @@ type lapse struct {
 func (c *Client) pickFeeder(r *routes, q Read) *replica {
 	offers := c.offers(r)
 	switch {
-	case len(offers) == 0 || c.options.Shard.Class.Policy().FedByLeader && !q.Bulk:
+	case len(offers) == 0:
 		return r.fallback
 	case q.Bulk:
 		return c.feeder.idlest(offers, c.now())
+	case c.options.Shard.Class.Policy().FedByLeader:
+		if routersOf(c.options.Cluster.Latest(), c.options.Shard) <= mostLeaderFeeds {
+			return r.fallback
+		}
+		spareLeader(offers)
 	}
 	var received int64
 	c.mu.Lock()
@@ -116,6 +124,23 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		})
 	}
 	return offers
+}
+
+func routersOf(c *topology.Cluster, s *topology.Shard) (n int) {
+	for _, r := range c.Routers {
+		if slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Shard != nil && p.Shard.Name == s.Name }) {
+			n++
+		}
+	}
+	return n
+}
+
+// spareLeader has feeds spread over the followers, while those keep up.
+func spareLeader(offers []offer) {
+	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
+	for i := range offers {
+		offers[i].crowded = offers[i].leads
+	}
 }
 
 func meantToLeadFlood(c *topology.Cluster, m *topology.Machine) bool {
@@ -207,7 +232,7 @@ func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) 
 		r := sound
 		if o.linkTaken && !o.nearby {
 			r = taken
-		} else if o.leadsFlood && !o.nearby {
+		} else if (o.leadsFlood || o.crowded) && !o.nearby {
 			r = busy
 		}
 		if failed := f.lapses[o.from]; now < failed.until {
