@@ -31,13 +31,16 @@ func newBell(of *queue) (*bell, error) {
 
 // await returns the queue's ready files once it has some, or none once the bell's file is closed.
 func (b *bell) await() (ready []int) {
-	heeding := false
+	// It heeds before it looks. Linux does not ring for input that came earlier, if it still has the queue listed as ready.
+	b.heed(true)
+	defer b.heed(false)
 	_ = b.polled.Read(func(uintptr) bool { // it fails only once the file is closed
-		if ready = b.of.ready(); heeding != (len(ready) == 0) {
-			heeding = !heeding
-			_ = b.own.change(b.of.file, interest{input: heeding}) // it was added
-		}
-		return !heeding
+		ready = b.of.ready()
+		return len(ready) > 0
 	})
 	return ready
+}
+
+func (b *bell) heed(input bool) {
+	_ = b.own.change(b.of.file, interest{input: input}) // it was added
 }
