@@ -27,6 +27,14 @@ The fault was the client's. Three idle watches stood through a power cut of all 
 
 Meanwhile `ss` showed both connections as established at the client, with a first probe due in 118 minutes, and neither at the server. The recorder now sends keep-alives, as kube-apiserver does.
 
+## A second false alarm, which could have failed CI
+
+In one of 16 recorded splits, a key had gone that no watch had seen deleted. It was put just before the fence, and its lease was revoked just behind it, so the new shard opened without it.
+That is right, since every watcher is told to list again. But the recorder joined the two shards' histories, and did not list.
+
+It now lists at the new shard's first revision, and records each missing key as deleted there. The checker accepts that only of a leased key, and not before its lease has ended.
+With 200 Revokes a second, the old recorder failed one split of four. The new one passed eleven, and took the new path in five of the six where I counted.
+
 ## What was found
 
 No run lost a write or got a wrong answer.
@@ -47,7 +55,7 @@ No run lost a write or got a wrong answer.
 | `recover` in a change | Twelve cases, in which the ordering group, an old stripe or a new one lost two disks of three at some step. Eleven went on with every acknowledged write, and each watch was whole or told to list again. The twelfth is the second find |
 | Progress across a split | Four splits beside paused supervisors and machines, with a request for progress after every impatient get. None ran ahead |
 | The archive | Of 160 random times and revisions, under faults, kills of the backup and two changes of stripes, 155 equalled the record, as did four restores. Five were refused, all in the announced gaps of 5 and 10 s at the switches. No moment had a later write, and the worst lacked 5.8 s |
-| Who is slow | By the manual alone, a put that waited 0.8 s was in the slow log, `top`, the metrics and a mock collector's spans, none of which had its value. The log blamed `replicas' links`, though the replicas were paused |
+| Who is slow | By the manual alone, a put that waited 0.8 s was in the slow log and a mock collector's spans, without its value. Its tenant was in `top` and the metrics. The log blamed `replicas' links`, though the replicas were paused |
 | Import and export with TLS | etcd had its own authority, and an override for Events. All 1,578 writes that were acknowledged through both cutovers arrived. A wrong authority and a missing certificate got clear errors |
 | Healing with data | Three of eight machines died in turn, each with 257 MiB of pods, which take 10 s at the `disk_rate`. The groups were whole 8, 8 and 18 s after `heal_after`. All 22,636 lease writes were stored, with a p99 of 56 ms. Two runs with a heavier recorder on the same cores had about 390 ms |
 | A rolling upgrade, a way back and `finalize` | Beside up to 3,000 events/s, all 30,815 lease writes were stored, with a p99 of 92 ms and 1.3 s at worst. Two runs with the heavier recorder failed none either, but had 0.3 and 1.7 s |
@@ -56,7 +64,7 @@ No run lost a write or got a wrong answer.
 | Who gets in | I read the new code for tokens, reads of Leases and narrowed lists. 540 gets with five kinds of certificate and nine sets of headers got the apiserver's status. Of 11 lists one differed: kube-apiserver 1.34.3 gave 2 of its 10 Events, and the gateway all |
 | Leaps | 24 faults came while a gap was open: kills, power cuts, and an emptied disk at either end, with three replicas, five, and stripes |
 | Mirrors' leases | 2,420 rounds of granting, using and revoking 120 IDs passed through four changes |
-| Polled connections and direct writes of the log | Up to 8,000 callers got and swapped their own keys on two connections, through power cuts. All of 632,000 swaps were kept, and each of 62,000 in doubt was settled by the next get |
+| Polled connections and direct writes of the log | Up to 8,000 callers got and swapped their own keys on two connections, through power cuts. All of 632,000 swaps were kept, and none that was given up landed after its caller's next get |
 
 ## Two arguments that no fix exists
 

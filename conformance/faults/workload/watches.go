@@ -3,7 +3,9 @@ package workload
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -69,6 +71,7 @@ func (r *Run) watchWhole(router int) {
 		for _, change := range missed {
 			w.Events = append(w.Events, r.event(change, 0, r.Now()))
 		}
+		w.Events = append(w.Events, r.lostInCutover(w)...)
 		rest := watchFrom(w.Compacted + 1)
 		if w.Events, w.Compacted, w.Error = append(w.Events, rest.Events...), rest.Compacted, rest.Error; err != nil {
 			w.Error = err.Error()
@@ -78,6 +81,27 @@ func (r *Run) watchWhole(router int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.record.Watches[router] = w
+}
+
+// lostInCutover lists again, as a watcher must after a split, and returns a deletion for each key that has gone.
+// A lease that ends behind the fence may delete its keys before the new shard opens. The checker allows that of no other key.
+func (r *Run) lostInCutover(w history.Watch) (deletions []history.Event) {
+	latest := map[string]history.Version{}
+	for _, e := range w.Events {
+		latest[e.Key] = e.Version
+	}
+	list := &listing{Op: history.Op{Key: r.Prefix, Revision: w.Compacted}, run: r, client: r.any}
+	for list.inPages(r.ended, 0) != nil && pause.For(r.ended, 100*time.Millisecond) {
+	}
+	for _, v := range list.Saw {
+		delete(latest, v.Key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(latest)) {
+		if latest[key].ID != 0 {
+			deletions = append(deletions, history.Event{Version: history.Version{Key: key, Revision: w.Compacted - 1}, Previous: latest[key], Received: r.Now()})
+		}
+	}
+	return deletions
 }
 
 // roam opens short watches on one router after another, and asks each for its
