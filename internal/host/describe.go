@@ -39,7 +39,7 @@ func Describe(ctx context.Context, path string) (adminapi.Status, error) {
 
 // WaitReady returns the first status that is Ready, or the last one and an error if ctx ends.
 func (l *Local) WaitReady(ctx context.Context) (adminapi.Status, error) {
-	client, err := OpenDir(string(l.dir))
+	client, err := OpenDir(string(l.home()))
 	if err != nil {
 		return adminapi.Status{}, err
 	}
@@ -50,7 +50,7 @@ func (l *Local) WaitReady(ctx context.Context) (adminapi.Status, error) {
 			return status, nil
 		}
 		if !pause.For(ctx, 50*time.Millisecond) {
-			return status, fmt.Errorf("the cluster is not ready, and its logs are in %s: %w", l.dir.path("logs"), ctx.Err())
+			return status, fmt.Errorf("the cluster is not ready, and its logs are in %s: %w", l.home().path("logs"), ctx.Err())
 		}
 	}
 }

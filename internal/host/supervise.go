@@ -123,6 +123,9 @@ func (l *Local) supervise() error {
 	return nil
 }
 
+// home returns the directory to a caller that does not hold the lock.
+func (l *Local) home() dir { return l.standing.Load().site.dir }
+
 // update makes a change under the lock, and starts what that has freed.
 func (l *Local) update(change func()) {
 	l.mu.Lock()

@@ -32,7 +32,7 @@ func MarkedForInit(path string) bool {
 
 // RemoveInitMark removes the mark, if the directory has one.
 func (l *Local) RemoveInitMark() error {
-	return errors.Join(os.RemoveAll(l.dir.path(initMark)), disk.OS().SyncDir(string(l.dir)))
+	return errors.Join(os.RemoveAll(l.home().path(initMark)), disk.OS().SyncDir(string(l.home())))
 }
 
 // probeTime is how long a process may take to say that it is ready.
@@ -53,7 +53,7 @@ func (l *Local) ServeProbes(listener net.Listener) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		if err := l.dir.checkReady(r.Context()); err != nil {
+		if err := l.home().checkReady(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
