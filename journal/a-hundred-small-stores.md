@@ -45,3 +45,17 @@ Each row is three alternating runs of 10 s, at 6,000 renewals a second. The lead
 That alone would not justify a change. But in two pairs of runs of [the largest cluster](the-largest-cluster.md), with 32 routers, the second row took the lease leader from 1.16 and 1.17 cores to 0.72 and 0.70.
 So followers feed a critical shard that has over eight routers. A follower that stalls then delays its routers' watches for up to 1 s, which only the leader's stall did before.
 What is left is one packet for each renewal and nearly one for each answer: a router has only 150 renewals a second, so it has nothing to send together.
+
+## With a pace for each router, at 360a9e1e
+
+A stripe's leader now tells its routers how often to send, and gets and feeds go to followers. These are again single runs, on other machines, whose hosts withheld about half as much from the clients.
+
+| Stores | Stripes | Offered/s | Stored/s | Write p50; p99 | Timed out | Lease p99 |
+|--:|--:|--:|--:|---|--:|--:|
+| 12 | 4 | 140,000 | 69,000 | 301 ms; 1.5 s | 0 | 34 ms |
+| 99 | 33 | 150,000 | All | 148 ms; 287 ms | 0 | 67 ms |
+| 99 | 33 | 400,000 | 396,000 | 270 ms; 1.4 s | 0 | 92 ms |
+| 99 | 33 | 700,000 | **527,000** | 913 ms; 3.1 s | 69 | 98 ms |
+
+That is 93% of linear against this run of 12 stores, but 65% against the earlier 99,000, which is the fairer figure for what 12 can do. I do not know why 12 did worse here: one slow machine holds back all four stripes, and they were overloaded further.
+The lease promise held in every run, and the gate of 25 ms in none. Leaders' machines still fill first.
