@@ -40,6 +40,8 @@ Half of it is Go's scheduler waking three cold processes. One process for each m
 | `plan` gives 50 stores or more one stripe for each set | 99 stripes had stored 184,000 there, and 148,000 when overloaded |
 
 I could not show the gain of the first, third and fourth on shared cores: with enough routers or stripes to matter, those cores were full before any load came.
+Together, on the 99 machines, they took 33 stripes from 342,000 events/s to 527,000, and the p99 at 150,000 from 3 s to 287 ms.
+Four stripes on 12 machines did not count as wide in that run, and stored 69,000 where they had stored 96,000. Their leaders were full and changed places, so four now count. That was not run again.
 
 **A wrong guess.** I first sent all of a wide shard's reads to its leaders, since that needs a third of the connections. It is right only where every machine leads a stripe, and is kept for that case.
 
