@@ -94,10 +94,15 @@ func (d *Writer) Takes(caller identity.Caller, method, path, query string, field
 	if d == nil {
 		return r, false
 	}
+	if caller.Node { // at any call, so that its token is known before a flood begins
+		r.node = d.bearers.Node(caller)
+	}
 	if r.target, ok = targetOf(method, path); !ok || !r.readHeaders(fields) || !r.readQuery(query) || !d.Clearance.InForce(r.op) {
 		return r, false
 	}
-	r.node = d.bearers.Node(caller)
+	if !caller.Node {
+		r.node = d.bearers.Node(caller)
+	}
 	return r, r.node != nil && r.openTo(r.node.GetName()) && d.Clears(r)
 }
 
