@@ -4,7 +4,11 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"time"
 )
+
+// A handshake that has not begun after this long is dropped. Most such nodes are connected by then, and the others dial again.
+const staleAfter = time.Second
 
 // places let only so many handshakes compute at once. So the nodes of a gateway that has gone connect as fast as those
 // cores allow, and leave the others to the nodes that are connected.
@@ -35,9 +39,9 @@ func (g *greeting) enter() error {
 		p.free, g.placed = p.free-1, true
 		return nil
 	}
-	queue, push := &p.fresh, p.fresh.PushFront
+	queue, push, stale := &p.fresh, p.fresh.PushFront, time.After(staleAfter)
 	if g.begun {
-		queue, push = &p.begun, p.begun.PushBack
+		queue, push, stale = &p.begun, p.begun.PushBack, nil
 	}
 	g.called = make(chan error, 1)
 	defer queue.Remove(push(g))
@@ -46,6 +50,8 @@ func (g *greeting) enter() error {
 	select {
 	case err := <-g.called:
 		return err
+	case <-stale:
+		return context.DeadlineExceeded
 	case <-g.over:
 		return context.Canceled
 	}
