@@ -130,7 +130,7 @@ func (s *Server) greet(tcp net.Conn) {
 func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
 	defer cancel()
-	peer.socket.greeting = &greeting{places: &s.places, over: ctx.Done()}
+	peer.socket.greeting = &greeting{places: &s.places, over: ctx.Done(), since: peer.Since}
 	defer peer.socket.greeting.leave()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err

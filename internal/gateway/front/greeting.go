@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A handshake that has not begun after this long is dropped. Most such nodes are connected by then, and the others dial again.
-const staleAfter = time.Second
+// Handshakes that have waited this long to begin get every other place, so that a steady stream of newer ones cannot starve them.
+const overdueAfter = 2 * time.Second
 
 // places let only so many handshakes compute at once. So the nodes of a gateway that has gone connect as fast as those
 // cores allow, and leave the others to the nodes that are connected.
@@ -19,12 +19,14 @@ type places struct {
 	mu           sync.Mutex
 	free         int
 	begun, fresh list.List // of *greeting, the next first
+	oldestsTurn  bool
 }
 
 // A greeting is one handshake. It has a place while it computes, and none while it waits for its peer.
 type greeting struct {
 	places *places
 	over   <-chan struct{}
+	since  time.Time
 	begun  bool // it has answered its peer
 
 	placed bool       // which the places' lock guards
@@ -39,9 +41,9 @@ func (g *greeting) enter() error {
 		p.free, g.placed = p.free-1, true
 		return nil
 	}
-	queue, push, stale := &p.fresh, p.fresh.PushFront, time.After(staleAfter)
+	queue, push := &p.fresh, p.fresh.PushFront
 	if g.begun {
-		queue, push, stale = &p.begun, p.begun.PushBack, nil
+		queue, push = &p.begun, p.begun.PushBack
 	}
 	g.called = make(chan error, 1)
 	defer queue.Remove(push(g))
@@ -50,8 +52,6 @@ func (g *greeting) enter() error {
 	select {
 	case err := <-g.called:
 		return err
-	case <-stale:
-		return context.DeadlineExceeded
 	case <-g.over:
 		return context.Canceled
 	}
@@ -66,15 +66,20 @@ func (g *greeting) leave() {
 		return
 	}
 	g.placed = false
-	for _, queue := range []*list.List{&p.begun, &p.fresh} {
-		if queue.Len() > 0 {
-			next := queue.Remove(queue.Front()).(*greeting)
-			next.placed = true
-			next.called <- nil
-			return
+	queue, first := &p.begun, p.begun.Front()
+	if oldest := p.fresh.Back(); first == nil && oldest != nil {
+		queue, first, p.oldestsTurn = &p.fresh, p.fresh.Front(), !p.oldestsTurn
+		if p.oldestsTurn && time.Since(oldest.Value.(*greeting).since) >= overdueAfter {
+			first = oldest
 		}
 	}
-	p.free++
+	if first == nil {
+		p.free++
+		return
+	}
+	next := queue.Remove(first).(*greeting)
+	next.placed = true
+	next.called <- nil
 }
 
 // dropOldest ends the handshake that has waited longest to begin, if there is one. Its node has most likely dialled again.
