@@ -59,7 +59,43 @@ The runs are shorter than the grace of 40 s, so the evidence that no node would 
 So every gateway failed its own `/readyz` together, and a load balancer that is set up as the manual says would have reset all nodes. Direct writes stopped too.
 The gateway now asks twice. The answer without the store's checks decides whether an apiserver is ready, and the full one only ranks it.
 
+## At 15,000 nodes
+
+Each column is one run on 32 quiet cores, with two gateways and two apiservers. The five faults came 4 s apart in one flood of 24 s, and each stayed. Each figure is the lease p99 of the worst second after it, in ms.
+Every renewal was stored, and no answer was wrong.
+
+| Victim | Direct, killed | Direct, paused | Forwarding, paused |
+|---|--:|--:|--:|
+| The lease leader | 76 | 205 | 207 |
+| A lease router | 31 | 1,065 | 1,311 |
+| The event leader | 29 | 77 | 34 |
+| An apiserver | 210 | 32 | 3,539 |
+| A gateway | 4,080 | 5,472 | 6,029 |
+| The slowest renewal of all | 4,588 | 6,717 | 6,128 |
+
+## The storm after a gateway dies
+
+The slowest renewal had been 3.3 s, but the drill's nodes then paused before they watched again. A reflector does not, and Go's client dials once for each request that finds no connection.
+So 7,500 nodes now make three or four handshakes each, at once, and throw all but one away. That also fills the nodes' own cores, which sent 140 to 390 ms late.
+
+One run each, on four busy cores. The first two rows had 2,400 nodes, and the others 2,000 and another division of the cores.
+
+| Order of handshakes | Lease p99 | Slowest |
+|---|--:|--:|
+| First come, first served | 4.8 s | 5.9 s |
+| **Those that have begun, and then the newest** | 2.2 s | 4.9 s |
+| The same | 2.4 s | 3.8 s |
+| That, and those that have waited a second are dropped | 1.8; 1.6 s | 2.4; 2.6 s |
+
+A renewal that falls due dials anew, so the newest are the renewals. Those that fell due in the storm's first moment are buried, and they are the tail.
+Dropping is in the commit "Drop handshakes that have waited a second". We took it out, since it would fail the first write of any client that connects together with thousands of others, and still misses the promise.
+For a like reason, handshakes that have waited 2 s now get every other place. That was added after these runs.
+
+At full size the spare connections passed the limit on open files, and the gateway closed the newcomers: 8 renewals failed all five tries. It now drops the oldest waiting handshake instead, and none failed in the three runs above.
+
 ## What is not solved
+
+The lease p99 is seconds for about five seconds after half of all nodes lose their gateway. More gateways make that share smaller.
 
 A machine that freezes or vanishes whole still needs a load balancer that resets connections. That has not been run.
 

@@ -78,4 +78,26 @@ As in the first table, one run each:
 | One of two gateways is killed | 30,022 | 2.1 s | 7,400 nodes reconnected. Every renewal was stored, the slowest in 3.3 s, and the sixth second was normal |
 | One core for the gateway, and `--impatient` | 791 | **332 ms** | It was 1.5 s before [refusals were held](gateway-refusals.md#when-refusing-is-too-much). After five seconds it is 73 to 112 ms |
 
-`kubectl describe` is as slow as before. An Event's name need not begin with its object's, so a right answer needs a scan or an index, and the gateway holds no data.
+`kubectl describe` has [its own entry](describing-in-a-flood.md).
+
+## A second look at the cost
+
+A generator on raw frames held 15,000 connections, and sent 9,000 Events a second to a gateway on two cores of a busy machine. Each figure is 6 s of one run, in µs for each Event.
+
+| | User | Kernel | Garbage |
+|---|--:|--:|--:|
+| Before | 51 | 34 | 3.5 KB |
+| client-go's usual patch is read without a decoder, and the copy is patched in place | 47; 44 | 37; 38 | 2.2 KB |
+| A connection's state is fetched into the cache during the read | 40; 37 | 32; 37 | 2.2 KB |
+
+The first row and the second's first run include a collection, and the others none. With more load on that machine, the first row's build took 104 and 109 in all.
+Asking for huge pages from outside the runtime removed no page fault, probably since Go maps each new part of its heap afresh.
+
+**At full size the gain did not show: 125 µs,** in one run with 12 s of flood, which stored 37,430 a second. There the drill keeps 25 of 32 virtual cores busy, the figure includes renewals and statuses, and the heap's first growth cost 0.4 page faults for each Event.
+Three loops and two finishers, in place of six of each, stored only 24,994 a second while seats were still taken at a lag of 4 ms.
+
+By a profile at 109 µs, the floor of 30 stands: 14 for the write to the node, 10 for the reads, 3 for polling, and 4 for the cipher. The kernel acknowledges client-go's two small segments at once, which is 6 of those 10.
+The rest is spread out: the scheduler 10, the collector 8, the patch 7, the write to a router 8, and headers 6.
+
+In that run the lease p99 was 54 ms, with the nodes on 14 cores and 14 ms late. Those with a core to themselves saw 22 ms. Between its arrival and its answer, 1.6% of renewals took the gateway over 10 ms, and 0.01% over 25.
+So most of that p99 is now the drill's own. With JSON and 1,500 statuses a second the three figures were 126, 30 and 37 ms, on a host that withheld a core. Forwarding stored 3,452 a second, at 23 ms.

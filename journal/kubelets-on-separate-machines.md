@@ -51,6 +51,6 @@ We rebuilt one part on four busy cores: 500 nodes, beside a program that wrote 6
 
 None of the old watcher's four runs missed a write, so we took step 3 by hand. A watch with no version, cut after 1,000 of 60,001 Leases and resumed, brought only 6,991 more.
 That the 2,245 were lost in this way is therefore an inference. The drill now settles it by itself: it checks every acknowledged renewal at the store and at the apiserver, and prints how often that apiserver listed the store and ended watches.
-The apiserver also ended the controller manager's watch, 29 to 165 times in a run, and that marked no node.
+The apiserver ended 29 to 165 more watches in a run than the drill lost. Its only other watcher of Leases was the controller manager.
 
 The 3,014,853 of the first large run were Events. Their watches got about 800 of 10,000 a second through the full tunnels. After about 13 s the store said that their revision was compacted, as the apiservers' logs show, and a watcher of Events does not list again.

@@ -14,7 +14,7 @@ Direct writes had been tried only with our own drill and client-go's recorders. 
 | A timeout under 7 s, `fieldManager`, `fieldValidation`, or a space in `Accept` | Ordinary settings of client-go | Direct. A short timeout is kept, with a 504 |
 
 A core Event with `eventTime`, a patch or an apply of a Lease, and any write by a user that is no node are still forwarded.
-The new shapes were compared with kube-apiserver 1.34.3, and with the libraries of 1.37.
+The new shapes were compared with kube-apiserver 1.34.3 and 1.37.4.
 
 ## Tokens
 
@@ -32,6 +32,10 @@ A token that has renewed a Lease also passes the gates for nodes' statuses and w
 The drill's first run with tokens and a killed gateway then showed an older fault: **55 and 90 of about 2,000 renewals timed out,** in two runs. A stranger's request claims one of the few files that are kept for connections of their own.
 A watch kept that claim for its whole life, though it went on a shared connection. So the first thousand watches shut out all other nodes with tokens, renewals and all.
 Every unknown token is now tried first, once, on a few connections that stay open. A good one's request then needs neither a file nor a handshake.
+The same run then stored every renewal.
+
+One run of 15,000 nodes with tokens, a get before each renewal and 1,000 namespaces stored 34,279 Events a second, with a lease p99 of 49 ms. It took three seconds to reach the full rate, and the quiet namespace's p99 was 3 s.
+We guess that is since nodes which had not yet renewed had never been asked about. Any call of a node now prompts the question.
 
 ## A real kubelet
 
