@@ -125,7 +125,8 @@ func (r *reign) observe() controller.World {
 	for machine, v := range charts {
 		r.world.Vitals[machine] = v.Vitals
 	}
-	r.world.Age, r.world.Abandoned = time.Since(r.since), r.holds.note(r.world.State.Operation.ID, 0)
+	op := r.world.State.Operation
+	r.world.Age, r.world.Abandoned = time.Since(r.since), op.Running() && r.holds.note(op.ID, 0)
 	return r.world
 }
 

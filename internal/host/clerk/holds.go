@@ -21,25 +21,30 @@ const (
 // holds knows whether the command that has the Hold is connected.
 type holds struct {
 	mu        sync.Mutex
+	attached  map[string]int // by operation, since the controller may still ask about the last when the next has begun
 	operation string
-	attached  int
-	lapses    time.Time // if none is attached by then
+	lapses    time.Time // if it has none attached by then
 }
 
 // note adds to the connections of an operation's command, and reports whether it has been abandoned.
 func (h *holds) note(operation string, more int) (abandoned bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.attached == nil {
+		h.attached = map[string]int{}
+	}
+	if h.attached[operation] += more; h.attached[operation] == 0 {
+		delete(h.attached, operation)
+	}
 	switch {
 	case operation != h.operation && more < 0:
 		return false
 	case operation != h.operation:
-		h.operation, h.attached, h.lapses = operation, 0, time.Now().Add(firstAttach)
+		h.operation, h.lapses = operation, time.Now().Add(firstAttach)
 	case more < 0:
 		h.lapses = time.Now().Add(nextAttach)
 	}
-	h.attached += more
-	return h.attached == 0 && time.Now().After(h.lapses)
+	return h.attached[operation] == 0 && time.Now().After(h.lapses)
 }
 
 // reprieve gives the command time to find a machine that has not been leading.
@@ -52,14 +57,14 @@ func (h *holds) reprieve() {
 func (h *holds) isDetached(operation string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return operation != h.operation || h.attached == 0
+	return h.attached[operation] == 0
 }
 
 // isLapsing reports whether an operation's command has hung up, and its time to come back is nearly over.
 func (h *holds) isLapsing(operation string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return operation == h.operation && h.attached == 0 && time.Until(h.lapses) <= nextAttach
+	return operation == h.operation && h.attached[operation] == 0 && time.Until(h.lapses) <= nextAttach
 }
 
 // EndAbandonedHold is for a leader that is about to stop. It waits a moment for the end of a Hold
