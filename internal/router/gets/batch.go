@@ -73,14 +73,14 @@ func (b *batch) serve() {
 	defer cancel()
 	reply, buffer := b.source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
 	defer buffer.Recycle()
-	answers := codec.NewReader(reply.Body)
+	answers, keys := codec.NewReader(reply.Body), codec.NewReader(b.keys) // which lie together, as the gets' own do not
 	defer b.replies.Send()
 	b.warm()
 	for _, get := range b.gets {
 		b.replies.Hold(get.Tie().Line)
 		code := reply.Code
 		if code == shardapi.OK {
-			b.response, code = etcdwire.AppendGetResponse(b.response[:0], &answers, get.Key(), b.dictionaries)
+			b.response, code = etcdwire.AppendGetResponse(b.response[:0], &answers, keys.Bytes(), b.dictionaries)
 		}
 		if code == shardapi.OK {
 			get.Found(reply.Revision, b.response)
