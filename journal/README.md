@@ -65,6 +65,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [refusing-without-the-lock](refusing-without-the-lock.md): A refusal does not take the queue's lock.
 - [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
 - [refusing-a-flood-of-updates](refusing-a-flood-of-updates.md): A flood is refused at its gets, and thinned while a router reads it late.
+- [screening-a-flood](screening-a-flood.md): A flood's excess is refused before it becomes a call.
 - [regular-keys](regular-keys.md): Nodes' renewals are told from a flood that looks like them.
 - [renewals-of-256000-nodes](renewals-of-256000-nodes.md): Regular keys get more than an equal share, and their credit grows to suit a slow disk.
 - [one-account](one-account.md): One account has all that a request costs.
@@ -124,6 +125,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [taking-work-off-the-apply-loop](taking-work-off-the-apply-loop.md): The apply loop does only what must be serial.
 - [waiting-less-for-memory](waiting-less-for-memory.md): Apply waits less for memory.
 - [what-a-router-spends](what-a-router-spends.md): Routers answer in batches and prefetch, and what remains is packing, sockets and the cipher.
+- [polling-a-flood](polling-a-flood.md): A router reads a flood once a millisecond, and pings its clients for each round of reads.
+- [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 
 ## Scale
