@@ -40,6 +40,23 @@ A polled connection is now pinged for every round. With 45,000 events a second o
 
 The same commit has a long poll write its connections each millisecond, and not only at its end. We did not time the two apart.
 
+## Load that we did not tune to
+
+Stock clientv3 called one event router with TLS. The store had 12 cores and the client 20. Each cell has two runs of 0.4 to 1.5 s, in turn. The host spoiled a third of each build.
+
+| Callers; connections | Before: a second | Router's µs | After: a second | Router's µs |
+|---|---|---|---|---|
+| Gets: 1; 1 | 1,103, 1,089 | 452, 482 | 1,195, 1,066 | 314, 398 |
+| 128; 2 | 57,300, 57,100 | 20, 13 | 52,600, 56,500 | 18, 12 |
+| A get and a swap: 1; 1 | 380, 354 | 895, 1,011 | 407, 397 | 784, 804 |
+| 16; 1 | 4,340, 4,150 | 84, 84 | 3,790, 4,140 | 78, 68 |
+| 128; 2 | 14,000, 13,400 | 38, 38 | 12,100, 13,100 | 41, 34 |
+| 1,024; 4 | 39,400, 42,200 | 31, 35 | 38,300, 36,000 | 26, 28 |
+| 1,024; 256 | 37,500, 42,100 | 101, 92 | 43,400, 43,700 | 85, 83 |
+
+So **callers that wait for their answers on a few connections lose up to a tenth**, which is the price of the millisecond. Waves of 4,000 had a median of 54 and 54 ms before, and 52 and 44 after.
+A lone get and swap gains because a router that has just written no longer asks followers to vouch for the leader. The leader had to recall that router, and so asked them again itself.
+
 ## What gained nothing
 
 Each is one run on the rig, against a spread of about a tenth in CPU.
@@ -49,5 +66,11 @@ Each is one run on the rig, against a spread of about a tenth in CPU.
 | Huge pages for routers' heaps | 62 µs with no pods, as without. A dependent load over 128 MiB fell from 251 to 169 ns, but a fresh page cost four times as much |
 | Cubic in place of BBR on every socket | 62 µs, and a p99 of 122 ms against 132 |
 | Time slices of 0.6 ms for the event processes | 134,000 a second against 143,000, on a noisier host |
+| Prefetching lines for writing, with `PREFETCHW` | The event routers took 5.3 cores against 5.2 |
 
 A decoder of our own for HPACK was not built: under stock clientv3 the library's takes 4% of a router.
+
+## What is left
+
+The rollout's first client still has over 8 of its 9 cores busy: 3.1 in the event router, 2.0 in the pods' router and 2.9 in the generator. The generator alone then sends its slowest hundredth 21 to 117 ms late, and the target for the whole write is 40.
+With 1.2 to 1.9 cores withheld, the last build stored 145,000, 150,000 and 112,000, at a p99 of 442 to 573 ms. We have no quiet rollout with the overlapping pings.

@@ -25,3 +25,17 @@ These are shares of a router's profile, turned into µs for each refusal. The st
 In one run each, those two cores stored 20,200 a second before and 25,200 after.
 
 Three more changes were each tried once there, and did not help: twice the credit, no thinning, and 1,536 gets under way in place of 8,192.
+
+## On six cores
+
+These are single runs of 5 to 7 s on a quiet machine, with 600,000 offered. The last row also has [pings that overlap](polling-a-flood.md#pings-that-overlap).
+
+| | Stored a second | µs for each | Quiet p99, ms |
+|---|---|---|---|
+| Before | 31,000 | 128 | 255 |
+| With polling, two runs | 32,000, 26,000 | 129, 148 | 154, 219 |
+| With the screen too | 51,000 | 72 | 365 |
+
+**Both targets are still missed:** 90,000, and 50 ms. The routers still took 2.4 cores, which is about twice what the figures above predict.
+The flood's own p99 was 598 ms in its first second and 193 to 257 afterwards, so the quiet tenant's is probably set before the flood is known for one.
+But on full cores even a write that does not queue takes 24 ms on average. Reaching 50 ms would mean pacing the flood so that cores stay idle, which is untried.
