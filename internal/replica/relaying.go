@@ -83,23 +83,13 @@ func (r *relayer) needsRelay() bool {
 // linkTaken reports whether the log leaves no room on this machine's link for a feed.
 // If only some peers' ways are full, the fault is at their ends.
 func (r *relayer) linkTaken() bool {
-	held, free := r.ways()
-	return r.now() < r.until || held && !free
-}
-
-func (r *relayer) logHeldBack() bool {
-	held, _ := r.ways()
-	return held
-}
-
-// ways reports whether any to a peer is full, and whether any is not.
-func (r *relayer) ways() (held, free bool) {
+	held, free := false, false
 	for _, p := range r.peers {
 		if p.conn != nil {
 			held, free = held || p.conn.HeldBack(), free || !p.conn.HeldBack()
 		}
 	}
-	return held, free
+	return r.now() < r.until || held && !free
 }
 
 // A relayJob is a leader's stripped append, and the last of its entries: those that are not in the log yet.

@@ -178,8 +178,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
-		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.lookout.stopped.Load(),
-		LinkTaken: c.relayer.linkTaken(), LogHeldBack: c.relayer.logHeldBack(),
+		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.lookout.stopped.Load(), LinkTaken: c.relayer.linkTaken(),
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),
 		Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),

@@ -83,16 +83,6 @@ func (q *Queue[T]) CountBarred(now time.Duration, t Ticket, requests int) {
 // Overload marks a level as overloaded, for an owner that can tell a flood sooner than the queue does.
 func (q *Queue[T]) Overload(now time.Duration, l Level) { q.levels[l].overload(now) }
 
-// Overloaded reports whether any level is.
-func (q *Queue[T]) Overloaded(now time.Duration) bool {
-	for i := range q.levels {
-		if now < q.levels[i].overloadedUntil {
-			return true
-		}
-	}
-	return false
-}
-
 // Swamped reports whether an overloaded level is asked for over twice the cost that it serves.
 func (q *Queue[T]) Swamped(now time.Duration) bool {
 	for i := range q.levels {

@@ -45,10 +45,8 @@ func parseReference(b []byte) (to, number uint64) {
 const (
 	// LeastOwnBytes pay for an offer, which costs a fingerprint and a map's entry at each end.
 	LeastOwnBytes = 512
-	// LeastOfferedBytes are worth that cost while a link is full.
-	LeastOfferedBytes = 96
-	leastFedBytes     = 128
-	mostBytes         = math.MaxUint16
+	leastFedBytes = 128
+	mostBytes     = math.MaxUint16
 )
 
 // suitsFed goes by the plain size, since a value may be sent plain once and packed later.

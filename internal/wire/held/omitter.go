@@ -68,7 +68,7 @@ func (o *Omitter) For(h *shardapi.Held) func(kv *etcdwire.KeyValue, previous boo
 		switch {
 		case previous && h.From > 0 && kv.Mod >= h.From && suitsFed(kv):
 			to, number = toFed, formOf(kv)
-		case !offered || len(kv.Value) < LeastOfferedBytes || len(kv.Value) > mostBytes:
+		case !offered || !SuitsOwn(kv.Value):
 			return
 		default:
 			var ok bool

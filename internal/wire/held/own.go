@@ -8,7 +8,6 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/warm"
 )
 
 // Own holds the large values that a router's clients have lately written or got. It is safe for concurrent use.
@@ -66,7 +65,7 @@ func (o *Own) retireLocked(s *slab, position uint64) {
 	}
 }
 
-// Keep takes a value that SuitsOwn or is smaller, and appends its offer.
+// Keep takes a value that SuitsOwn, and appends its offer.
 func (o *Own) Keep(offers, key, value []byte) []byte {
 	sum, hash := o.prints.of(value), hashOf(key)
 	o.mu.Lock()
@@ -86,39 +85,17 @@ func (o *Own) Keep(offers, key, value []byte) []byte {
 func (o *Own) OffersFor(keys []byte) (offers []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	positions := make([]uint64, 0, 256)
 	for r := codec.NewReader(keys); len(o.newest) > 0 && r.Len() > 0; {
 		if position, ok := o.newest[hashOf(r.Bytes())]; ok {
-			o.warmLocked(position, recordHeadBytes)
-			positions = append(positions, position)
+			offers = record(o.shelf.from(position)).appendOffer(offers, position)
 		}
-	}
-	offers = make([]byte, 0, len(positions)*offerBytes)
-	for _, position := range positions {
-		offers = record(o.shelf.from(position)).appendOffer(offers, position)
 	}
 	return offers
-}
-
-func (o *Own) warmLocked(position uint64, bytes int) { warm.Room(o.shelf.from(position)[:0], bytes) }
-
-// warmAnswers prepares for their references to be replaced.
-func (o *Own) warmAnswers(answers []byte) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	_ = etcdwire.EachAnswer(answers, func(_ []byte, kv *etcdwire.KeyValue) error { // TakeGets reports a bad one
-		if kv.Held {
-			_, position := parseReference(kv.Value)
-			o.warmLocked(position, LeastOwnBytes/2)
-		}
-		return nil
-	})
 }
 
 // TakeGets keeps the large values among the answers to a shardapi.OpGets. It returns the answers with every reference
 // replaced, built in what room gives if there are any, and the offers of the large values whose keys are wanted.
 func (o *Own) TakeGets(keys, answers []byte, wanted func(key []byte) bool, room func(bytes int) []byte) (whole, offers []byte, err error) {
-	o.warmAnswers(answers)
 	references, size, names := 0, len(answers), codec.NewReader(keys)
 	err = etcdwire.EachAnswer(answers, func(_ []byte, kv *etcdwire.KeyValue) error {
 		key, before := names.Bytes(), len(offers)

@@ -136,9 +136,6 @@ func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Du
 	return w.queue.Bars(now, t)
 }
 
-// Overloaded is that of the queue.
-func (w *Writer) Overloaded(now time.Duration) bool { return w.queue.Overloaded(now) }
-
 // WouldBar is that of the queue, and needs no lock.
 func (w *Writer) WouldBar(t admission.Ticket, now time.Duration) bool {
 	return w.queue.WouldBar(now, t)

@@ -213,7 +213,6 @@ func (c *Client) keepHouse() {
 			c.writer.Tick(now)
 			c.complainLocked(now)
 			c.refreshDictionariesLocked(now)
-			c.chooseHoldingLocked(now)
 			rests = c.restIfUnusedLocked(now)
 			if c.ticking = c.writer.HasWork(); !c.ticking {
 				timer.Reset(pause.ToBeat(idleTick))

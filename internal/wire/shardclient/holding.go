@@ -27,7 +27,6 @@ type holding struct {
 	own   *held.Own    // nil if the Client holds nothing
 	until atomic.Int64 // by the Client's clock
 	feed  atomic.Pointer[farFeed]
-	small atomic.Bool // see chooseHoldingLocked
 
 	mu           sync.Mutex
 	offers       []byte        // for the feed
@@ -77,24 +76,13 @@ func (c *Client) heldFor(conn *link.Conn, q shardapi.ReadRequest, fed *held.Fed)
 	return told
 }
 
-// chooseHoldingLocked has small values held too, from when the leader's link is full until the overload ends. Gets of Events are
-// two fifths of what that link carries. Holding them takes a tenth more CPU, which a router that also unpacks the feed cannot spare.
-func (c *Client) chooseHoldingLocked(now time.Duration) {
-	h := &c.holding
-	small := h.small.Load()
-	if wanted := (small || c.routes.Load().news.LogHeldBack) && c.writer.Overloaded(now) && h.feedAt(now) == nil; wanted != small {
-		h.small.Store(wanted)
-	}
-}
-
 // holdWritten keeps a write's value, in the form in which it will be stored.
 func (c *Client) holdWritten(w *session.Write, p *session.Packed) {
 	h, value := &c.holding, w.Put.Value
 	if p != nil {
 		value = p.Value
 	}
-	small := len(value) >= held.LeastOfferedBytes && len(value) < held.LeastOwnBytes && h.small.Load()
-	if !small && !held.SuitsOwn(value) || w.Put.Key == nil {
+	if !held.SuitsOwn(value) || w.Put.Key == nil {
 		return
 	}
 	if now := c.now(); int64(now) < h.until.Load() {
