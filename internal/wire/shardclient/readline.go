@@ -72,7 +72,7 @@ type waiter struct {
 	dictionaries packing.Set // with which its replies may be packed
 	refers       bool        // they may have references
 	fed          *held.Fed
-	own          *held.Own
+	client       *Client
 }
 
 // receive returns a reply as its reader's own, with the values of a page plain.
@@ -93,10 +93,13 @@ func (w *waiter) receiveChanges(reply shardapi.Reply) (r result) {
 		r, err = expand(reply, w.dictionaries, restore)
 		return err
 	}
-	if w.refers && w.fed.Take(w.own, withValues) != nil {
+	if !w.refers {
+		if withValues(nil) != nil {
+			return failure(shardapi.Malformed)
+		}
+	} else if err := w.fed.Take(w.client.holding.own, withValues); err != nil {
+		w.client.options.Log.Info("a page of changes will be read again, with all its values", "cause", err)
 		return failure(shardapi.Resend)
-	} else if !w.refers && withValues(nil) != nil {
-		return failure(shardapi.Malformed)
 	}
 	return r
 }
@@ -112,7 +115,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	dictionaries := c.dictionariesFor(q)
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	request.Dictionaries = dictionaries.ids
-	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, own: c.holding.own}
+	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, client: c}
 	if l.takesReadsLocked() {
 		l.sendLocked(c, request)
 	} else {
