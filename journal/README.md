@@ -52,6 +52,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [feeding-a-flood-across-machines](feeding-a-flood-across-machines.md): A flood reaches its watcher across machines.
 - [a-late-feed](a-late-feed.md): Quiet watchers do not wait for a feed that a flood has made late.
 - [the-bytes-of-watches](the-bytes-of-watches.md): Which replica feeds a router decides whose link fills.
+- [values-that-a-router-holds](values-that-a-router-holds.md): Feeds and gets leave out what the router has, and a replica works on a change once.
+- [what-delivery-costs](what-delivery-costs.md): Sending to watchers is at twice its floor, most of which is the cipher.
 - [room-for-narrow-watchers](room-for-narrow-watchers.md): Narrow watchers keep room on a full link.
 - [who-writes-a-watchers-socket](who-writes-a-watchers-socket.md): A watcher's socket is written with fewer wake-ups.
 - [one-large-revision](one-large-revision.md): Large changes must not hold up the watch of all leases.
