@@ -54,7 +54,9 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 				r.link.passedOn.Add(int64(len(changes.Events)))
 			}
 			r.metrics.changesSent.Add(float64(len(changes.Events)))
-			if ended = reply.Code != shardapi.OK || found && !request.Follow || r.now() >= deadline; ended {
+			if ended = reply.Code != shardapi.OK || found && !request.Follow || r.now() >= deadline; ended && !request.Follow {
+				r.replyLarge(q, reply)
+			} else if ended {
 				r.reply(q, reply)
 			} else if found {
 				reply.Code = shardapi.Partial

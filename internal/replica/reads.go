@@ -38,6 +38,7 @@ type reader struct {
 	conn    *link.Conn
 	claim   *claim
 	bulk    bool
+	feeds   bool
 	open    openReads
 	omitter held.Omitter
 
@@ -56,7 +57,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	r := &reader{
-		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
+		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, feeds: purpose == link.Feed, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
 	if purpose == link.Feed && conn.Remote() {
@@ -101,7 +102,9 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		r.open.end(id.Uint())
 		return q, id.Err()
 	}
-	if kind == shardapi.FrameOffers {
+	if kind == shardapi.FrameOffers && r.feeds && r.sharesEdits() {
+		return q, nil // one router of many has too few of the values to be worth their fingerprints
+	} else if kind == shardapi.FrameOffers {
 		return q, r.omitter.Offered(payload)
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
@@ -171,11 +174,16 @@ func (r *reader) answer(q question) {
 	// A page's size is bounded, and it must not be refused halfway through a list.
 	pricesValues := !r.bulk || r.self.Shard.Class.Policy().RationsWork && !q.Op.AnswersWithPage()
 	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
-		r.finish(q)
-		body := reply.Body
-		reply.Body = nil
-		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
+		r.replyLarge(q, reply)
 	})
+}
+
+// replyLarge is reply for a read's only answer. A large one is neither copied nor compressed.
+func (r *reader) replyLarge(q question, reply shardapi.Reply) {
+	r.finish(q)
+	body := reply.Body
+	reply.Body = nil
+	_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
 }
 
 // mostWork keeps a read that was taken for cheap from holding up the others on its connection.

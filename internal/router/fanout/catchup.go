@@ -140,7 +140,14 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 	}
 	request.Ranges = coverOf(spans).ranges()
 	request.MaxBytes = h.pageBytes(len(request.Ranges))
-	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
+	read := shardclient.Read{MinRevision: minRevision, Bulk: true}
+	if len(loans) == 1 {
+		read.Fed = h.beginChase(interests[0], from)
+	}
+	c, _ := h.readChanges(ctx, read, request)
+	if read.Fed != nil {
+		h.endChase(interests[0], read.Fed, c.through)
+	}
 	if c.page != nil {
 		threads.WidenFor(len(c.page.events))
 	}

@@ -25,7 +25,7 @@ const (
 )
 
 type feedState struct {
-	cover         cover // holds every interest
+	cover         cover // holds every interest that is not deserted
 	loose         bool  // interests have gone since cover was worked out
 	prevInterests int   // those that want prev_kv
 	hurried       bool  // the next poll must not wait
@@ -75,11 +75,15 @@ func (h *Hub) serveUnfedLocked() {
 }
 
 func (h *Hub) widenFeedLocked(in *interest) {
+	if in.name.prevKV {
+		h.feed.prevInterests++
+	}
+	h.coverLocked(in)
+}
+
+func (h *Hub) coverLocked(in *interest) {
 	f := &h.feed
 	f.cover = f.cover.including(in.name.span, maxFeedSpans)
-	if in.name.prevKV {
-		f.prevInterests++
-	}
 	if p := f.inFlight; p == nil {
 		h.feedWork.send()
 	} else if !p.cover.holds(in.name.span) || in.name.prevKV && !p.prevKV {
@@ -92,6 +96,7 @@ func (h *Hub) widenFeedLocked(in *interest) {
 func (h *Hub) dropFromFeedLocked(in *interest) {
 	f := &h.feed
 	f.loose = true
+	delete(h.chases, in)
 	if in.name.prevKV {
 		f.prevInterests--
 	}
@@ -109,7 +114,9 @@ func (h *Hub) narrowCoverLocked() {
 	if f := &h.feed; f.loose && h.interests.size <= narrowLimit {
 		f.cover, f.loose = nil, false
 		for in := range h.interests.all() {
-			f.cover = f.cover.including(in.name.span, maxFeedSpans)
+			if !in.deserted {
+				f.cover = f.cover.including(in.name.span, maxFeedSpans)
+			}
 		}
 	}
 }
@@ -230,11 +237,14 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	for _, in := range p.unpolled {
 		skip(in)
 	}
+	for in := range h.chases {
+		skip(in)
+	}
 	var found []*interest
 	for i, key := range c.keys {
 		found = h.interests.find(key, found[:0])
 		for _, in := range found {
-			if !in.unpolled {
+			if !in.unpolled && !in.deserted {
 				in.extend(c.page, int32(i))
 				woken = in.rouse(c.page.marks[i].revision, woken)
 			}

@@ -142,12 +142,11 @@ func (t *trail) read(from int64, maxBytes int, runs []run) (_ []run, rest int64)
 	return runs, 0
 }
 
-// wantedFrom returns the least cursor of the busy watchers that may yet read the trail. Those
-// behind a loan may reach it, but the feed's own trail would be gone before they did.
+// wantedFrom returns the least cursor of the busy watchers that may yet read the trail, those that are catching up too.
 func (t *trail) wantedFrom(tick int32) int64 {
 	in, least := t.of, int64(math.MaxInt64)
 	for _, w := range in.watchers[in.parked:] {
-		if w.busyUntil > tick && (w.next >= t.since || t != &in.trail) {
+		if w.busyUntil > tick {
 			least = min(least, w.next)
 		}
 	}
@@ -158,6 +157,7 @@ func (t *trail) wantedFrom(tick int32) int64 {
 type history struct {
 	pages        []*page
 	bytes, limit int64
+	overflowed   bool // it has dropped a page for want of room
 }
 
 // add takes a page whose trails are all laid.
@@ -169,6 +169,7 @@ func (h *history) add(p *page) {
 	h.pages, p.keeper = append(h.pages, p), h
 	h.bytes += p.bytes
 	for h.bytes > h.limit && len(h.pages) > 1 {
+		h.overflowed = true
 		h.dropOldest()
 	}
 }

@@ -109,6 +109,7 @@ type Hub struct {
 	lagging []*watcher // oldest first; may hold watchers that have since closed
 	passed  bool       // the last catch-up read did nothing for the oldest of them
 	lent    history
+	chases  map[*interest]*chase // of the deserted
 	stalls  map[*watcher]stall
 
 	unfed      []*barrier // read, and waiting for head to reach them; about ascending
@@ -133,6 +134,7 @@ func NewHub(o Options) *Hub {
 		recent:       history{limit: o.HistoryBytes},
 		lent:         history{limit: o.HistoryBytes},
 		needLeader:   make(map[*stream]struct{}),
+		chases:       make(map[*interest]*chase),
 		needPass:     make(map[*stream]struct{}),
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
@@ -199,6 +201,7 @@ func (h *Hub) tick(ctx context.Context) {
 		leaderless := h.leaderless()
 		var alarmed []*stream
 		h.mu.Lock()
+		h.desertLocked()
 		h.narrowCoverLocked()
 		if len(h.unfed) == 0 {
 			clear(h.needPass)

@@ -15,6 +15,7 @@ type interest struct {
 	watchers []*watcher
 	parked   int32
 	unpolled bool    // the poll in flight was sent without it
+	deserted bool    // the feed leaves it out
 	reading  bool    // a catch-up read for it is in flight
 	loans    []*loan // oldest first
 }
@@ -71,6 +72,7 @@ func (h *Hub) add(w *watcher, name interestName) error {
 	in := &n.value
 	w.interest, w.slot, in.watchers = in, int32(len(in.watchers)), append(in.watchers, w)
 	h.stats.Watches++
+	h.rejoinLocked(w)
 	return nil
 }
 

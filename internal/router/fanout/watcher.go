@@ -65,6 +65,7 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	}
 	in := w.interest
 	in.unpark(w)
+	h.rejoinLocked(w)
 	if w.created < h.goneAt && h.goneAt <= w.start { // it waits for a revision that will never come
 		return step{runs: runs, compacted: h.goneAt}
 	}

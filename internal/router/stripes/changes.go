@@ -26,6 +26,7 @@ type tail struct {
 	client  *Client
 	request shardapi.ChangesRequest // From is the first revision that has not been handed out
 	bulk    bool
+	holds   bool // its sources hold values
 	stop    context.CancelFunc
 	expiry  *time.Timer
 	news    signal
@@ -72,7 +73,7 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 			return shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}
 		}
 	}
-	t := c.resting.take(request, q.Bulk)
+	t := c.resting.take(request, q)
 	if t == nil {
 		t = c.newTail(request, q)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 const (
@@ -22,10 +23,10 @@ type restingTails struct {
 }
 
 // take returns the tail that a request continues, or nil.
-func (r *restingTails) take(request shardapi.ChangesRequest, bulk bool) *tail {
+func (r *restingTails) take(request shardapi.ChangesRequest, q shardclient.Read) *tail {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := slices.IndexFunc(r.tails, func(t *tail) bool { return t.bulk == bulk && t.continuedBy(request) })
+	i := slices.IndexFunc(r.tails, func(t *tail) bool { return t.bulk == q.Bulk && t.holds == (q.Fed != nil) && t.continuedBy(request) })
 	if i < 0 {
 		return nil
 	}

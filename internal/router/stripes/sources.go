@@ -67,7 +67,7 @@ func (c *Client) Stalled(r shardapi.KeyRange) bool {
 
 func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *tail {
 	ctx, stop := context.WithCancel(c.ctx)
-	t := &tail{client: c, request: request, bulk: q.Bulk, stop: stop, news: make(signal, 1)}
+	t := &tail{client: c, request: request, bulk: q.Bulk, holds: q.Fed != nil, stop: stop, news: make(signal, 1)}
 	for number := range c.stripes {
 		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool { return c.mayHave(number, r) }) {
 			t.sources = append(t.sources, &source{number: number, through: request.From - 1, work: make(signal, 1)})

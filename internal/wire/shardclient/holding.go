@@ -51,7 +51,7 @@ func (h *holding) feedAt(now time.Duration) *farFeed {
 }
 
 // heldFor returns what a read that is about to be sent may leave out, or nil. It sends the offers for a batch of gets.
-func (c *Client) heldFor(conn *link.Conn, q shardapi.ReadRequest, fed *held.Fed) *shardapi.Held {
+func (c *Client) heldFor(conn *link.Conn, q shardapi.ReadRequest, fed *held.Fed, bulk bool) *shardapi.Held {
 	h := &c.holding
 	if h.own == nil || !conn.Remote() || fed == nil && q.Op != shardapi.OpGets {
 		fed.Skip()
@@ -69,7 +69,9 @@ func (c *Client) heldFor(conn *link.Conn, q shardapi.ReadRequest, fed *held.Fed)
 		return told
 	}
 	request, _ := shardapi.ParseChangesRequest(bytes.Clone(q.Body)) // the replica reports a bad one
-	h.feed.Store(&farFeed{conn, request.Ranges, until})
+	if !bulk {
+		h.feed.Store(&farFeed{conn, request.Ranges, until})
+	}
 	if request.PrevKV {
 		told.From = fed.Begin(request.From)
 	}

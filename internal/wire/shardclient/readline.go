@@ -72,6 +72,7 @@ type waiter struct {
 	dictionaries packing.Set // with which its replies may be packed
 	refers       bool        // they may have references
 	fed          *held.Fed
+	bulk         bool
 	client       *Client
 }
 
@@ -115,7 +116,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	dictionaries := c.dictionariesFor(q)
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	request.Dictionaries = dictionaries.ids
-	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, client: c}
+	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, bulk: q.Bulk, client: c}
 	if l.takesReadsLocked() {
 		l.sendLocked(c, request)
 	} else {
@@ -130,7 +131,7 @@ func (l *readLine) takesReadsLocked() bool { return l.conn != nil && len(l.aband
 
 func (l *readLine) sendLocked(c *Client, request shardapi.ReadRequest) {
 	w := l.waiting[request.ID]
-	if request.Held = c.heldFor(l.conn, request, w.fed); request.Held != nil {
+	if request.Held = c.heldFor(l.conn, request, w.fed, w.bulk); request.Held != nil {
 		w.refers = true
 		l.waiting[request.ID] = w
 	}
