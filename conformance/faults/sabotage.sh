@@ -37,7 +37,7 @@ without "a lease's last tenth of a second" 'Constantly' 'never ends early' \
 without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
 	internal/replica/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
 without "one revision of a watch feed" 'NoWriteDoes/three' 'a watch has no gap' \
-	internal/router/fanout/feed.go 's/if !in\.unpolled {/if !in.unpolled \&\& c.page.marks[i].revision%512 != 511 {/'
+	internal/router/fanout/feed.go 's/&& !in\.deserted {/\&\& !in.deserted \&\& c.page.marks[i].revision%512 != 511 {/'
 without "a quiet watcher's place past a late feed" 'PassALateFeed' 'BROKEN' \
 	internal/router/fanout/overtake.go 's/l\.holds(w\.next) && l\.lend(w) {/l.holds(w.next) \&\& len(l.runs) == 0 { w.next = l.through + 9 } else if &/'
 without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN' \

@@ -138,29 +138,7 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		if err != nil {
 			return
 		}
-		if kind == frameDiskRoom {
-			c.hearDiskRoom(from, payload)
-			continue
-		}
-		if kind == frameLinkLoad {
-			r := codec.NewReader(payload)
-			p.load.Store(r.Int())
-			continue
-		}
-		if kind == frameDigest {
-			c.comparer.hearDigest(from, payload)
-			continue
-		}
-		if kind == frameOrderUnreached && c.stripe != nil {
-			c.stripe.order.Wake()
-			continue
-		}
-		if kind == frameDirectives && c.stripe != nil {
-			c.stripe.hearDirectives(from, payload)
-			continue
-		}
-		if kind == frameCommonIndex {
-			c.drive(func(*consensus.Node) { p.common.parse(payload) })
+		if c.hearAside(p, kind, payload) {
 			continue
 		}
 		m, err := consensus.ParseMessage(payload)
@@ -189,6 +167,28 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		wasBehind = lo < hi
 	}
+}
+
+// hearAside takes a frame that is no part of consensus, and reports false for any other.
+func (c *core) hearAside(p *peer, kind link.Kind, payload []byte) bool {
+	switch {
+	case kind == frameDiskRoom:
+		c.hearDiskRoom(p.RaftID, payload)
+	case kind == frameLinkLoad:
+		r := codec.NewReader(payload)
+		p.load.Store(r.Int())
+	case kind == frameDigest:
+		c.comparer.hearDigest(p.RaftID, payload)
+	case kind == frameOrderUnreached && c.stripe != nil:
+		c.stripe.order.Wake()
+	case kind == frameDirectives && c.stripe != nil:
+		c.stripe.hearDirectives(p.RaftID, payload)
+	case kind == frameCommonIndex:
+		c.drive(func(*consensus.Node) { p.common.parse(payload) })
+	default:
+		return false
+	}
+	return true
 }
 
 // cutOffLocked names the peers with which a connection is missing, and reports whether that keeps this replica from following a leader.
