@@ -46,13 +46,13 @@ func (r *relayer) send(to *peer, m consensus.Message, unstriped bool) {
 // mayRelay passes over a follower whose machine sends much more for other shards than another's does.
 // A flood gives way to those, so the follower behind it would get only what they leave.
 func (r *relayer) mayRelay(id uint64) bool {
-	const muchMore = 16 << 20
+	const busy, muchMore = 64 << 20, 16 << 20 // less than half a gigabit leaves room on any link
 	p := r.peers[id]
 	if p == nil || p.conn == nil {
 		return false
 	}
 	for _, other := range r.peers {
-		if other.conn != nil && p.load.Load() > other.load.Load()+muchMore {
+		if other.conn != nil && p.load.Load() > max(busy, other.load.Load()+muchMore) {
 			return false
 		}
 	}

@@ -84,8 +84,10 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, mayRelay func(id u
 	able := func(f *follower, sent uint64) bool {
 		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && now >= f.benchedUntil && mayRelay(f.id)
 	}
-	// A slow follower does not take the role for one that is ahead of it.
-	fit := func(f *follower) bool { return !p.relays(f) && (f.acked >= to.acked || !f.slow(now)) }
+	// A slow follower does not take the role for one that is ahead of it, unless that may not have it.
+	fit := func(f *follower) bool {
+		return !p.relays(f) && (f.acked >= to.acked || !f.slow(now) || !mayRelay(to.id))
+	}
 	bytes, last := DataBytes(m), Last(m)
 	large := bytes >= leastBytes
 	// Raft sends to the followers in a fixed order. A slow one must be able to go through one that is about to get the append,
