@@ -54,3 +54,17 @@ That the 2,245 were lost in this way is therefore an inference. The drill now se
 The apiserver ended 29 to 165 more watches in a run than the drill lost. Its only other watcher of Leases was the controller manager.
 
 The 3,014,853 of the first large run were Events. Their watches got about 800 of 10,000 a second through the full tunnels. After about 13 s the store said that their revision was compacted, as the apiservers' logs show, and a watcher of Events does not list again.
+
+## Again, at 8f0827d1
+
+Both runs had 60,000 nodes, six stores, four machines for the event routers, twelve gateways and four apiservers. The gateways' hosts withheld from 6 to 49% of their time, and their tunnels took 61 to 94% of a core.
+
+| Events watched | Stored/s | Lease p50; p99 | Quiet p99 | Lease delivery p99 | Nodes marked |
+|---|--:|---|--:|--:|--:|
+| At apiservers. Only three of twelve parts had ended when I stopped it | 36,157 of those parts' 37,500 | 47 ms; 350 ms | 426 ms | 2.6 s | 0 in those parts |
+| No | 147,471 | 37 ms; **283 ms** | 313 ms | 207 ms | **321** |
+
+Every renewal now reached the watches, at the store and at the apiservers. I cannot say how much of the p99 is the machines'.
+
+The 321 were all marked before the measured part, while 60,000 nodes registered at once. The marks that left an Event came 48 to 82 s after the first node began, at a steady nine a second, so the controller's own rate limit probably hid more.
+The drill does not time renewals during registration. So either those stalled, or the controller's watch fell 40 s behind: its apiserver had ended 416 slow watches of Leases by the end, and had served 204 of the controller's kind.

@@ -57,3 +57,13 @@ One run of 270 s was at full size, with that change and 16 apiservers. A store w
 
 No answer was wrong. The lists began again because the pods' history shrank from 7 GiB to about 1, under a budget of 25. I did not confirm why.
 The likely cause is the disks, of 24 GB where the manual asks for 90: a shard gives up history when one of its disks is tight, and healing had just put a second pod stripe on one machine.
+
+## With edits, at 8f0827d1 and b250d5cf
+
+Replicas then sent a pod's new value as edits of the one that a router holds. In two runs with 32 apiservers, most were still 11 to 22 s late.
+The routers' metrics showed why, and that my guess about the links had been at best half right. Each watch began 160 ms behind, found that history gone from the router, and never got back to the feed.
+
+With that fixed, one run of 48 s filled the clients' machines, whose hosts withheld up to 44%. The one that lost nothing had a pod p99 of 1.8 s, two had 18 s, and thirteen had not caught up 16 s after the end.
+**So the target of 1 s is missed, and the next run needs a machine for each apiserver.**
+
+One of these runs reported 1,914 wrong answers, which were my own doing. My script emptied the store for the next run at second 39, and two late drills read their keys back at second 47.
