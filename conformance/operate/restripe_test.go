@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // foundStriped founds a cluster of one shard on a, b and c.
@@ -218,4 +220,27 @@ func eventsBetween(t *testing.T, client *clientv3.Client, from int64, keys map[s
 	}
 	t.Fatal("the watch ended before revision", last)
 	return nil
+}
+
+func TestStatusSaysToCallOffAChangeWhoseNewStripesHaveLostTheirDisks(t *testing.T) {
+	t.Parallel()
+	f := foundStriped(t, 1)
+	f.holdSwitch(f.Dial(nil, f.waitReady().Endpoints...), 2)
+	f.change("check") // so every new replica has begun its log
+	f.stopEach([]string{"b", "c"})
+	lost, _ := filepath.Glob(filepath.Join(f.Dir, "[bc]", "data", "default-e*")) // the pattern is sound
+	for _, folder := range lost {
+		check(t, os.RemoveAll(folder))
+	}
+	f.startEach([]string{"b", "c"})
+	var table string
+	f.waitUntil("status to give advice", func() bool {
+		table = run(t, f.Cluster, "status", "--config", f.ConfigFile)
+		return strings.Contains(table, "has no leader")
+	})
+	var misleads error
+	if strings.Contains(table, "keyspace recover") {
+		misleads = errors.New(table)
+	}
+	knownbug.Shows(t, "status advises a recovery of new stripes, where the change must be called off", misleads)
 }
