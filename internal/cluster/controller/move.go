@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -14,6 +15,9 @@ const (
 	leastCopies      = 8
 	machinesPerCopy  = 4
 )
+
+// A new file costs every process a reading, and an order costs next to nothing. So for this long the orders of other groups go first, and one file lists all that they change.
+const gatherTime = time.Second
 
 // move takes each group a step towards its placement, the most important first, and reports whether all are there.
 // A group's log takes each step first, and the file then lists what the log has.
@@ -46,7 +50,7 @@ func (r *round) move(all bool) (done bool) {
 			r.lasted(found)
 		}
 	}
-	if len(m.unlisted) > 0 {
+	if len(m.unlisted) > 0 && (len(r.Orders) == 0 || r.lasted(condition{kind: "unlisted"}) > gatherTime) {
 		r.changeFile(r.File.WithGroups(m.unlisted))
 	}
 	if len(arrived) > 0 {
