@@ -153,6 +153,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
 - [changing-stripes](changing-stripes.md): New stripes mirror the keys and their history, and one entry switches to them.
 - [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
+- [the-catalog-at-size](the-catalog-at-size.md): Files travel as patches, supervisors relay commands' questions, and restarts go in waves.
 - [healing](healing.md): The controller replaces what has failed, on the word of two witnesses, and gives it back to a machine that returns.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.
 - [members-that-are-never-reused](members-that-are-never-reused.md): A move adds a new member before it removes the old one.

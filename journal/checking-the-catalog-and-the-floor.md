@@ -24,7 +24,7 @@ With reads that did not wait for their entry, 102 writes in 12 s landed after a 
 | Routers on a machine with a full disk never learnt of new members. After two healed deaths every renewal failed, while `status` said healthy | 4,017 writes failed in 16.7 s, until the disk had room | Fixed in 55b93c34: none of 18,464 |
 | Such a machine first counts as silent at the revision that another's death causes, so healing pauses for one death | One run of two | Open |
 | Starved stripes stored nothing for 5 to 12.5 s, and timed out 85 to 127 writes | Four runs beside eight spinning processes. Three runs before the floor gave 1.4 to 3.9 s, and 0 to 6 | 76ac3724 left 3.1 and 5.2 s. On 514e082c, one run gave 2.1 s and 11 timeouts |
-| With three of five voters silent, `backup` takes 23 s, `recover --catalog` 20 s, and `cap` 12 s to refuse | Two runs. `backup` took 35 s before c29d3159 | Open |
+| With three of five voters silent, `backup` takes 23 s, `recover --catalog` 20 s, and `cap` 12 s to refuse | Two runs. `backup` took 35 s before c29d3159 | Now 10, 12 and 6 s, in one run. A command waits for no election without most voters, and less for a machine that has hung |
 | `restart --together` paused leases for 3.3 s, though they had a leader after 0.45 s | Three runs. The old routers drain first | A later run on 259f9fca took 3.6 s |
 
 ## What held

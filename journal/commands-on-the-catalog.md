@@ -83,3 +83,14 @@ Of 63 scripts that once showed a bug in changes, backups, guards or upgrades, 53
 | Five that save a denial in a machine's own file | Only `apply` changes rules now. Four stop at their set-up, and one reports that the denial is not taken |
 | Four that halt a move by stopping its command | The move goes on. The tests above halt the controller instead |
 | One that puts the old program back | The old replicas refuse the logs and name the format in their own output, but the script looks for that in the old `status` |
+
+A second run, after connections began to name their lineage, had the same ten. One more showed in one run of four: a split is killed, and its machine hangs.
+It fits a hang of the catalog's leader, whose successor keeps the Hold for 15 s, where the script waits 2. The refusal now says how long it lasts.
+We also tried to let the next command wait that out. It then takes the place of one that is only paused, which `OneCommandAtATime` forbids.
+
+## Commands that die
+
+A split that died in its cutover left its keys out of reach. The catalog's leader now takes both shards over once the Hold has lapsed. It lifts the fence if the new shard is still closed, and otherwise tells the routers.
+To copy in the supervisor as well would put a bulk job beside the catalog's leader, and only save the operator a repeat. So the rest of a split, `recover` and a restore still need their command.
+
+We also considered letting a restore write `compact_rev_key`, for an apiserver that is left running. It would add a key that the backup lacks, for every user. Only a backup from before the first compaction needs it, and etcd has the same limit.

@@ -47,6 +47,28 @@ So healing costs 1 to 1.5 s beyond the copy, and misses the target of twice the 
 Two fault tests check a record of calls, on nine machines with TLS. In one, three machines die and return with their old disks. In the other, a zone is cut off and a machine flaps, and nothing moves.
 All 36,796 and 16,808 lease writes were stored. Their p99 was 453 and 183 ms on those three cores, which the first run shared with other fault tests.
 
+## At the full load
+
+The same script ran once each with `--scale 1`, on 32 quiet cores that also had the drill.
+
+| Run | Renewals stored | Their p99 | Events stored | |
+|---|--:|--:|--:|---|
+| Three deaths in a flood of 60 s | 100% | **196 ms** | 90.1% | Whole 5.3, 6.9 and 38 s after `heal_after`. The last was the event leader, and ended only after the flood |
+| A rolling upgrade, with a flood of 120 s | 100% | 63 ms | 98.0% | It had not ended at the run's limit of 190 s. At a tenth of the load it took 92 s |
+
+No answer was wrong, and no node was declared dead. But the first run **breaks the promise** of 100 ms.
+
+We shortened the controller's pauses, and the beat of a small cluster, from which a silence counts. One more `copy` run showed no gain: 102 MB were rebuilt in 1.6 s and healed in 3.4 s, which is 2.1 times again.
+
+## Where a replica goes
+
+| Seen on separate machines | Cause | Now |
+|---|---|---|
+| Among 15, stripes went to the two lease machines of the zone, and the leases' budget fell from 3.2 to 1.0 GiB | An even number of replicas outweighed keeping classes apart | A new member ends no such separation if its zone has another machine. A critical shard must keep room to double |
+| Among 127 with no spare CPU, the flood stalled for 2 to 5 s as five replicas moved | Probably the choice of machines: two of one stripe, two of another, and a survivor of a third. We had no logs of the stores | Of equal machines, it takes one whose groups have no other member dead or burdened. Only the simulation has checked that |
+
+A target must also have free disk for 2.5 times what it has yet to copy. A machine of routers whose disk is full no longer counts as silent.
+
 ## Wrong guesses
 
 - **That routers learn members from the shard.** They learnt them from their machine's `cluster.yaml`. The independent check filled an apiserver's disk, and after two healed deaths its routers knew one of the three lease replicas: 4,017 of 13,760 writes failed.
@@ -57,7 +79,6 @@ All 36,796 and 16,808 lease writes were stored. Their p99 was 453 and 183 ms on 
 
 ## Left open
 
-- Nothing here has run at the full load, or on separate machines.
+- The lease p99 at the full load, and the 38 s above, have no known cause. A broken copy begins again from nothing.
 - Two machines of fewer than twenty that fail within half of `heal_after` pause healing until one is drained.
-- The check for room counts memory, but not a disk's free space. A replica that lands on a full disk moves on after another `heal_after`.
 - Machines are not rebalanced by load, and a slow one is not replaced.

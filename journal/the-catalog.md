@@ -46,7 +46,7 @@ The simulation fails within its default seeds if a rebooted disk keeps its token
 
 That misses the target of 1 s, but the three cores are the limit. In three more applies, of about 5 s each, the command used 0.4 s of CPU, the leader 0.4 s, and each other supervisor about 40 ms.
 Separate machines would do the last part side by side, which has not been measured.
-With the default stripes, 100 machines already starved the three cores. Then 5fccd61 took 10 to 12 s. The catalog took 9.6 s once, and was once interrupted by the run's limit of 100 s, for a cause that we did not find.
+With the default stripes, 100 machines already starved the three cores. Then 5fccd61 took 10 to 12 s. The catalog took 9.6 s once, and was once interrupted by the run's limit of 100 s, for a cause that we did not find. [A later entry](the-catalog-at-size.md) goes on from here.
 
 ## What is left
 

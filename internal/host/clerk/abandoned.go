@@ -30,7 +30,7 @@ func (r *reign) settleSplit(ctx context.Context, latest Copy) (cutOver bool) {
 		}
 	}()
 	mover := split.NewMover(latest.Cluster, latest.Cluster.Shards[i], r.Client.Trust, func(string, ...any) {})
-	defer mover.Close()
+	defer r.tasks.Go(mover.Close) // which may wait for a leader that has died
 	cutOver, err := mover.Settle(ctx)
 	if err != nil {
 		r.settlingFailed = time.Now()
