@@ -77,4 +77,4 @@ The whole rollout on the rig, with the event leader killed after 7 of 14 s and s
 **The first fault was not the brake's.** A follower saw the leader's connection close, and 3 ms later was "following" it again. Appends were still arriving through the other follower, and the election waited for a timeout after the last of them.
 
 Two runs each do not show that the patient brake is better. In the worst run the rate stayed near 100,000 a second for all 7 s, but one store's link was full then too.
-It was also full in the run of 967 ms, which stayed at 126,000 to 138,000: that store sent 110 MB/s, while the restarted one sent 50. So what is left is where the relay and the feeds go after a failover.
+It was also full in the run of 967 ms, which stayed at 126,000 to 138,000: that store sent 110 MB/s, while the restarted one sent 50. Two later runs were worse, [probably through resends](relaying-the-log.md#a-follower-that-catches-up-changes-its-way).

@@ -38,3 +38,13 @@ The last row has two changes. The feed's one goroutine had been at 0.9 of a core
 - If the relaying follower is paused or cut off, nothing commits until the leader notices: 100 ms, and then a heartbeat and a probe. Before, the loss of a follower cost nothing. So only the bulk class relays.
 - The change from relayed to straight can reorder two appends. The follower rejects one and Raft sends it again. So a follower keeps its way, for small appends too, until it has acknowledged all.
 - It first ran only between machines. It now runs on loopback too, where it gains nothing that we measured, so that every fault test of a bulk shard goes through it.
+
+## A follower that catches up changes its way
+
+In two runs on the rig, a killed event leader came back, and 2 to 4 s later the shard stored 3,000 events in a second. The shortfalls were 2.2 and 2.7 s. The new leader's ticks came over 100 ms apart, so its lock was held.
+One store's link stayed full, and the returning replica never caught up.
+
+The likely cause is a change between the straight way and the relay, with 16 MiB in flight. The follower's rejections of the appends that overtook then come mixed with its acknowledgements of the rest,
+and for each such pair the library sends its whole window again. In the simulation, 109 such pairs made 203 resends. A leader now heeds one rejection in 300 ms from a follower that is far behind, and they make three at most.
+
+We did not count resends on the rig, so that this was the stall there is an inference.

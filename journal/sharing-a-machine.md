@@ -102,3 +102,14 @@ Under `SCHED_IDLE` a quarter of the cores stood idle while events waited for one
 Niceness 19 then gave 9.0 ms and 91,000, and three threads for each bulk process 8.6 ms and 100,000, in one run each. Neither was kept.
 
 Half of what is left is the drill's own: it sent 1% of renewals over 4 ms late, in every variant.
+
+The gate counts the flood's seconds alone, and delivery too. By that measure it is only just held. These are single runs of a later build, in this order.
+
+| | Events a second | Write p99, ms | Delivery p99, ms |
+|---|--:|--:|--:|
+| 12 s, the machine's first run | 72,000 | 10.0 | **11.0** |
+| 40 s, with events that expire after 8 s. No snapshot of events was finished in it | 90,000 | 9.3 | 9.8 |
+| 12 s, with three threads for each bulk process | 100,000 | 8.6 | 9.2 |
+| 6 s of creates alone, at 32 µs each | 100,000 | 7.4 | 7.7 |
+
+Three threads were thus among the best in both their runs. The next thing to try is to divide the cores among a machine's bulk processes.

@@ -48,3 +48,4 @@ These ran on the rig for 5 s, twice each in turn, on a quiet machine. The slack 
 | **Both** | 1.25, 1.08 | 4.6 | 7.8, 7.3 |
 
 On six flooded cores that first form kept half of its leisure, and the median rose from 3.7 to 4.2 ms. So the leisure now returns four times more slowly, and is 1.5 ms on top of 1.5.
+In that form, with loose timers for replicas alone, two runs took 1.06 and 1.04 cores, at a p99 of 6.8 and 6.6 ms.

@@ -305,7 +305,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 		n.election.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
-	case n.repeatsAProbe(from, m), n.putsOffCatchingUp(from, m):
+	case n.repeatsAProbe(from, m), n.putsOffCatchingUp(from, m), n.repeatsARejection(from, m):
 		return
 	}
 	admit(n.id, m.GetSnapshot().GetMetadata())

@@ -15,11 +15,7 @@ func (n *Node) repeatsAProbe(from *peer, m *raftpb.Message) bool {
 	if m.GetType() != raftpb.MsgHeartbeatResp || n.role != raft.StateLeader || m.GetTerm() != n.term {
 		return false
 	}
-	probing := false
-	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		probing = probing || id == m.GetFrom() && p.State == tracker.StateProbe
-	})
-	if !probing {
+	if !n.isIn(tracker.StateProbe, m.GetFrom()) {
 		return false
 	}
 	if n.now < from.nextProbeAt {
@@ -27,4 +23,27 @@ func (n *Node) repeatsAProbe(from *peer, m *raftpb.Message) bool {
 	}
 	from.nextProbeAt = n.now + heartbeatTicks
 	return false
+}
+
+// repeatsARejection reports whether m should be dropped likewise.
+//
+// When a follower's way changes, its rejections of the appends that overtook others come mixed with its acknowledgements of those.
+// For each such pair the library would send all that is in flight again, which for one that is far behind is its whole window.
+func (n *Node) repeatsARejection(from *peer, m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp || !m.GetReject() || n.role != raft.StateLeader || m.GetTerm() != n.term ||
+		!n.isIn(tracker.StateReplicate, m.GetFrom()) || n.missedBytes(m.GetRejectHint()) <= n.leapBytes {
+		return false
+	}
+	if n.now < from.nextResendAt {
+		return true
+	}
+	from.nextResendAt = n.now + electionTicks
+	return false
+}
+
+func (n *Node) isIn(state tracker.StateType, follower uint64) (is bool) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		is = is || id == follower && p.State == state
+	})
+	return is
 }

@@ -51,10 +51,10 @@ type peer struct {
 	distance              time.Duration
 	unreached             Set // by its routers
 
-	reaches           uint64 // the end of its log, by its last answer to this leader, or 0
-	nextProbeAt       int    // see probes.go
-	snapshotsUnderWay int
-	unfilled          [2]uint64 // the entries [lo, hi) of its gap that it will ask this replica for
+	reaches                   uint64 // the end of its log, by its last answer to this leader, or 0
+	nextProbeAt, nextResendAt int    // see probes.go
+	snapshotsUnderWay         int
+	unfilled                  [2]uint64 // the entries [lo, hi) of its gap that it will ask this replica for
 }
 
 // Serving reports whether the Node leads and has applied all that earlier leaders committed.
