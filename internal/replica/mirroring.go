@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/mirror"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -16,7 +17,11 @@ const (
 	// A mirror that is level rests for levelRest between rounds, which writes may have to wait at the switch. It says so every noteEvery.
 	levelRest, noteEvery = 10 * time.Millisecond, 100 * time.Millisecond
 	leadLookEvery        = 20 * time.Millisecond
+	// A mirror that is far behind has so many steps under way.
+	stepsAtOnce = 4
 )
+
+var mirrorTicket = admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 
 func (s *stripe) mirrors() bool {
 	_, is := s.progress().Mirror()
@@ -68,9 +73,11 @@ func (f *mirrorFeed) round() (hurry bool) {
 	before := f.progress()
 	round := mirror.Plan(before, shard, len(f.holders))
 	step, note := round.Finish(f.read(ctx, round))
-	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
+	if _, more := round.After(step); more {
+		return f.catchUp(ctx, round, step)
+	}
 	if step != nil {
-		if f.client(f.self.Shard).Do(ctx, shardapi.OpMirror, step.Append(nil), ticket).Code != shardapi.OK || !f.awaitSignal(before.Outdated) {
+		if f.client(f.self.Shard).Do(ctx, shardapi.OpMirror, step.Append(nil), mirrorTicket).Code != shardapi.OK || !f.awaitSignal(before.Outdated) {
 			return false
 		}
 		if hurry = !step.To.Level; step.Kind == shardapi.BeginMirror {
@@ -81,9 +88,34 @@ func (f *mirrorFeed) round() (hurry bool) {
 	}
 	if note != nil && f.now()-f.notedAt >= noteEvery {
 		f.notedAt = f.now()
-		hurry = f.order.Do(ctx, shardapi.OpNoteMirror, note.Append(nil), ticket).Code == shardapi.OK // it may have made the switch
+		hurry = f.order.Do(ctx, shardapi.OpNoteMirror, note.Append(nil), mirrorTicket).Code == shardapi.OK // it may have made the switch
 	}
 	return hurry
+}
+
+// catchUp takes a step and those that follow it, and reports whether all succeeded. It reads one while it packs
+// the one before and commits others, since in turn they would go no faster than a flood does.
+func (f *mirrorFeed) catchUp(ctx context.Context, round mirror.Round, step *shardapi.MirrorStep) bool {
+	ctx, fail := context.WithCancel(ctx)
+	defer fail()
+	own, room, turn := f.client(f.self.Shard), make(chan struct{}, stepsAtOnce), make(chan struct{}, 1)
+	var steps sync.WaitGroup
+	for more := true; more && step != nil && ctx.Err() == nil; {
+		body, passTurn := step.Append(nil), sync.OnceFunc(func() { <-turn })
+		room <- struct{}{}
+		turn <- struct{}{} // so that they are submitted in order
+		steps.Go(func() {
+			defer func() { <-room }()
+			if shardclient.Await(ctx, func(w *session.Write) { own.Submit(w); passTurn() }, shardapi.OpMirror, body, mirrorTicket).Code != shardapi.OK {
+				fail()
+			}
+		})
+		if round, more = round.After(step); more {
+			step, _ = round.Finish(f.read(ctx, round))
+		}
+	}
+	steps.Wait()
+	return step != nil && ctx.Err() == nil
 }
 
 // read leaves large reads to followers. The last ones go to the leaders, which have the changes first.

@@ -78,6 +78,16 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 	return r
 }
 
+// After returns the round that follows a step, if the mirror is only repeating changes and has more of them to go.
+// It may begin before that step is committed: were the step to fail, the next would be Superseded.
+func (r Round) After(step *shardapi.MirrorStep) (Round, bool) {
+	if step == nil || step.Kind != shardapi.ReplayMirror || step.To.Level || r.switched {
+		return r, false
+	}
+	r.at, r.Read.From, r.noting = step.To, step.To.Next, false
+	return r, true
+}
+
 // Request returns what to ask the Sources.
 func (r Round) Request() (shardapi.Op, []byte) {
 	if r.kind == shardapi.LeaseMirror {
@@ -148,7 +158,7 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 	case code != shardapi.OK:
 		return nil, nil
 	}
-	step, to := &shardapi.MirrorStep{Kind: r.kind, Compacted: r.shard.Compacted, KVs: page.KVs}, r.at
+	step, to := &shardapi.MirrorStep{Kind: r.kind, From: r.at, Compacted: r.shard.Compacted, KVs: page.KVs}, r.at
 	switch to.Steps++; {
 	case r.kind == shardapi.BeginMirror && r.from <= 1: // the shard has all its history, and began with no keys
 		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: 2, NextLease: math.MinInt64, Exact: true}
@@ -181,7 +191,7 @@ func (r *Round) copyLeases(reply shardapi.Reply) *shardapi.MirrorStep {
 	if to.Steps, to.Leased = to.Steps+1, !page.More; page.More {
 		to.NextLease = page.Leases[len(page.Leases)-1].ID + 1
 	}
-	return &shardapi.MirrorStep{Kind: shardapi.LeaseMirror, To: to, KVs: reply.Body}
+	return &shardapi.MirrorStep{Kind: shardapi.LeaseMirror, From: r.at, To: to, KVs: reply.Body}
 }
 
 // join makes one page of the sources', as far as all of them reach.

@@ -113,7 +113,7 @@ func (s *Store) takeMirrorStep(body []byte) shardapi.Code {
 	switch {
 	case err != nil:
 		return shardapi.Malformed
-	case s.standing != mirrors || s.stripe.opening || step.To.Steps != s.stripe.place.Steps+1:
+	case s.standing != mirrors || s.stripe.opening || !bytes.Equal(step.From.Append(nil), s.stripe.place.Append(nil)):
 		return shardapi.Superseded
 	case slices.ContainsFunc(kvs, func(kv etcdwire.KeyValue) bool { return !s.dictionaries.mayStore(kv.Value, kv.Packed) }):
 		return shardapi.NoDictionary

@@ -218,6 +218,9 @@ func (p *process) finishRound(round mirror.Round, replies []shardapi.Reply, fail
 			p.note("copied keys brought up to date")
 		}
 	}
+	if next, more := round.After(step); more && p.chance(0.5) {
+		p.finishRound(next, nil, 0)
+	}
 	if note != nil {
 		if r.tell(shardapi.OpNoteMirror, note.Append(nil)); note.Needs > 0 {
 			p.note("revisions skipped for a mirror")

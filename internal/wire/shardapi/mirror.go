@@ -41,23 +41,23 @@ const (
 	LeaseMirror                            // copy the leases in KVs, which is a LeasePage
 )
 
-// A MirrorStep takes a mirror to its next place. One that does not follow the last is Superseded.
+// A MirrorStep takes a mirror to its next place. It is Superseded unless the mirror is at From.
 type MirrorStep struct {
 	Kind      MirrorStepKind
-	To        MirrorPlace
+	From, To  MirrorPlace
 	Compacted int64  // the shard's
 	KVs       []byte // as in a Load
 }
 
 // Append appends the step's encoding to b. KVs runs to the end of the message.
 func (s MirrorStep) Append(b []byte) []byte {
-	return append(codec.AppendInt(s.To.Append(append(b, byte(s.Kind))), s.Compacted), s.KVs...)
+	return append(codec.AppendInt(s.To.Append(s.From.Append(append(b, byte(s.Kind)))), s.Compacted), s.KVs...)
 }
 
 // ParseMirrorStep decodes what MirrorStep.Append wrote.
 func ParseMirrorStep(b []byte) (MirrorStep, error) {
 	r := codec.NewReader(b)
-	s := MirrorStep{Kind: MirrorStepKind(r.Byte()), To: ReadMirrorPlace(&r), Compacted: r.Int(), KVs: r.Rest()}
+	s := MirrorStep{Kind: MirrorStepKind(r.Byte()), From: ReadMirrorPlace(&r), To: ReadMirrorPlace(&r), Compacted: r.Int(), KVs: r.Rest()}
 	return s, r.Err()
 }
 
