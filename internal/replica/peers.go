@@ -71,16 +71,17 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 
 // pace has a connection give way according to what it carries.
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
+	need := (*netpace.Need)(c.diskPace.ForLink())
 	switch policy := c.self.Shard.Class.Policy(); {
 	case purpose == link.Snapshots || purpose == link.Bulk:
-		conn.Pace(netpace.Spare)
+		conn.Pace(netpace.Spare, need)
 	case purpose == link.Writes || policy.Protected:
 	case policy.Floods && purpose == link.Feed:
-		conn.Pace(netpace.FloodFeed)
+		conn.Pace(netpace.FloodFeed, need)
 	case policy.Floods:
-		conn.Pace(netpace.Flood)
+		conn.Pace(netpace.Flood, need)
 	default:
-		conn.Pace(netpace.Steady)
+		conn.Pace(netpace.Steady, need)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -64,6 +65,9 @@ func OpenPace(o Options) (Pace, error) {
 
 // Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
 func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
+
+// ForLink returns a word of the shared memory, for the pacing of the link that the same replicas share.
+func (p Pace) ForLink() *atomic.Int64 { return &p.bucket.forLink }
 
 // Saturated reports whether the disk has lately been given more than it could take.
 func (p Pace) Saturated() bool { return p.bucket.capacity.Load() > 0 }

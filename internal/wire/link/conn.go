@@ -105,7 +105,9 @@ func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
 }
 
 // Pace has this end keep out of the way of critical traffic, as far as its priority says.
-func (c *Conn) Pace(p netpace.Priority) { c.pacer.Store(netpace.New(c.socket, p)) }
+func (c *Conn) Pace(p netpace.Priority, need *netpace.Need) {
+	c.pacer.Store(netpace.New(c.socket, p, need))
+}
 
 // HeldBack reports whether the way to the peer has lately been too full for what this end sends.
 func (c *Conn) HeldBack() bool { return c.pacer.Load().HeldBack() }

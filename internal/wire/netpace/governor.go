@@ -48,6 +48,9 @@ const (
 	// A socket that has had bytes waiting in backlogSteps in a row counts as held back for heldSteps more.
 	backlogSteps, heldSteps = 5, 100
 
+	// A Steady socket is in need once it has neededBacklog of its traffic waiting, and sees leastQueue.
+	neededBacklog, leastQueue = 10 * time.Millisecond, time.Millisecond
+
 	// A socket that stays this slow and unlimited is left unwatched.
 	restRate  = 1e6
 	restSteps = 5
@@ -65,6 +68,8 @@ type sample struct {
 type governor struct {
 	tolerated  time.Duration // of queue
 	leastFloor float64
+	steady     bool
+	pressed    bool // a Steady socket on this machine is in need
 
 	limit, floor float64
 	modest       float64                      // the rate of traffic for those who need little
@@ -87,7 +92,7 @@ func newGovernor(p Priority) governor {
 	case FloodFeed:
 		return governor{tolerated: 6 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
 	default:
-		return governor{tolerated: 8 * time.Millisecond, leastFloor: steadyFloor, limit: unlimited}
+		return governor{tolerated: 8 * time.Millisecond, leastFloor: steadyFloor, steady: true, limit: unlimited}
 	}
 }
 
@@ -106,7 +111,11 @@ func (g *governor) step(s sample, rate, modestRate float64) (changed bool) {
 		copy(g.queues[1:], g.queues[:])
 		g.queues[0] = queue - g.foreign
 	}
-	if queue := slices.Min(g.queues[:]); queue > g.tolerated+s.shortest/4 && g.rate > restRate {
+	tolerated := g.tolerated
+	if g.pressed && !g.steady {
+		tolerated = leastQueue
+	}
+	if queue := slices.Min(g.queues[:]); queue > tolerated+s.shortest/4 && g.rate > restRate {
 		g.giveWay(queue, s.roundTrip)
 	} else {
 		g.grow()
@@ -164,6 +173,10 @@ func (g *governor) noteBacklog(s sample) {
 	if g.held = max(g.held-1, 0); g.backlogged >= backlogSteps {
 		g.held = heldSteps
 	}
+}
+
+func (g *governor) inNeed(s sample) bool {
+	return g.steady && g.backlogged >= standingSteps && s.unsent > g.rate*neededBacklog.Seconds() && slices.Min(g.queues[:]) > leastQueue+s.shortest/4
 }
 
 func (g *governor) heldBack() bool { return g.held > 0 }

@@ -46,6 +46,7 @@ const burstTime = 8 * time.Millisecond
 type Pacer struct {
 	socket   syscall.RawConn
 	priority Priority
+	need     *Need
 	// unwatched counts bytes since the watching last ended. It goes on while they are wakeBytes or more.
 	unwatched atomic.Int64
 	modest    atomic.Int64 // bytes since the last step
@@ -53,8 +54,8 @@ type Pacer struct {
 	heldBack  atomic.Bool
 }
 
-// New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
-func New(socket net.Conn, priority Priority) *Pacer {
+// New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine. need may be nil.
+func New(socket net.Conn, priority Priority, need *Need) *Pacer {
 	tcp, ok := socket.(*net.TCPConn)
 	if !ok || priority == Urgent || !Remote(socket) {
 		return nil
@@ -63,7 +64,7 @@ func New(socket net.Conn, priority Priority) *Pacer {
 	if err != nil {
 		return nil // it is closed
 	}
-	return &Pacer{socket: raw, priority: priority}
+	return &Pacer{socket: raw, priority: priority, need: need}
 }
 
 // Remote reports whether a socket's two ends have different addresses, and so are taken to be on different machines.
@@ -122,7 +123,7 @@ func (p *Pacer) watch() error {
 		}
 		now := time.Now()
 		elapsed, sent := now.Sub(lastAt).Seconds(), float64(s.acknowledged-last.acknowledged)
-		s.stale = sent == 0
+		s.stale, g.pressed = sent == 0, p.need.exchange(sent > 0 && g.inNeed(s), now)
 		if g.step(s, sent/elapsed, float64(p.modest.Swap(0))/elapsed) {
 			p.burst.Store(int64(g.limit * burstTime.Seconds()))
 			err = limitRate(p.socket, g.limit)

@@ -20,7 +20,7 @@ func connect(t *testing.T, priority Priority, from string) (pacer *Pacer, server
 	server, err = l.Accept()
 	must(t, err)
 	t.Cleanup(func() { _, _ = server.Close(), client.Close() })
-	return New(server, priority), server, client
+	return New(server, priority, nil), server, client
 }
 
 func must(t *testing.T, err error) {

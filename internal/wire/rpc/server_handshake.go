@@ -22,7 +22,7 @@ var lastPeerID atomic.Uint64
 
 // serveSocket serves one accepted connection until it ends.
 func (s *Server) serveSocket(socket net.Conn) {
-	pacer := netpace.New(socket, s.options.Priority)
+	pacer := netpace.New(socket, s.options.Priority, nil)
 	if q := quick.New(socket); q != nil {
 		socket = q
 	}
