@@ -23,7 +23,7 @@ type replica struct {
 	dialedAt time.Duration // since when it has been dialed, while it has no connection
 
 	reads, bulk readLines
-	feed        readLine
+	feed, chase readLine
 }
 
 // A contact is what has been heard on the current write connection to a replica.
