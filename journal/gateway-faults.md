@@ -62,16 +62,16 @@ The gateway now asks twice. The answer without the store's checks decides whethe
 ## At 15,000 nodes
 
 Each column is one run on 32 quiet cores, with two gateways and two apiservers. The five faults came 4 s apart in one flood of 24 s, and each stayed. Each figure is the lease p99 of the worst second after it, in ms.
-Every renewal was stored, and no answer was wrong.
+Every renewal was stored, and no answer was wrong. The runs are again shorter than the grace.
 
-| Victim | Direct, killed | Direct, paused | Forwarding, paused |
-|---|--:|--:|--:|
-| The lease leader | 76 | 205 | 207 |
-| A lease router | 31 | 1,065 | 1,311 |
-| The event leader | 29 | 77 | 34 |
-| An apiserver | 210 | 32 | 3,539 |
-| A gateway | 4,080 | 5,472 | 6,029 |
-| The slowest renewal of all | 4,588 | 6,717 | 6,128 |
+| Victim | Direct, killed | Direct, paused | Forwarding, killed | Forwarding, paused |
+|---|--:|--:|--:|--:|
+| The lease leader | 76 | 205 | 63 | 207 |
+| A lease router | 31 | 1,065 | 31 | 1,311 |
+| The event leader | 29 | 77 | 29 | 34 |
+| An apiserver | 210 | 32 | 245 | 3,539 |
+| A gateway | 4,080 | 5,472 | 6,226 | 6,029 |
+| The slowest renewal of all | 4,588 | 6,717 | 6,619 | 6,128 |
 
 ## The storm after a gateway dies
 
@@ -89,9 +89,9 @@ One run each, on four busy cores. The first two rows had 2,400 nodes, and the ot
 
 A renewal that falls due dials anew, so the newest are the renewals. Those that fell due in the storm's first moment are buried, and they are the tail.
 Dropping is in the commit "Drop handshakes that have waited a second". We took it out, since it would fail the first write of any client that connects together with thousands of others, and still misses the promise.
-For a like reason, handshakes that have waited 2 s now get every other place. That was added after these runs.
+For a like reason, handshakes that have waited 2 s now get every other place. Of these runs, only forwarding's with kills had that.
 
-At full size the spare connections passed the limit on open files, and the gateway closed the newcomers: 8 renewals failed all five tries. It now drops the oldest waiting handshake instead, and none failed in the three runs above.
+At full size the spare connections passed the limit on open files, and the gateway closed the newcomers: 8 renewals failed all five tries. It now drops the oldest waiting handshake instead, and none failed in the four runs above.
 
 ## What is not solved
 

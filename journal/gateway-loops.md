@@ -100,4 +100,15 @@ By a profile at 109 µs, the floor of 30 stands: 14 for the write to the node, 1
 The rest is spread out: the scheduler 10, the collector 8, the patch 7, the write to a router 8, and headers 6.
 
 In that run the lease p99 was 54 ms, with the nodes on 14 cores and 14 ms late. Those with a core to themselves saw 22 ms. Between its arrival and its answer, 1.6% of renewals took the gateway over 10 ms, and 0.01% over 25.
-So most of that p99 is now the drill's own. With JSON and 1,500 statuses a second the three figures were 126, 30 and 37 ms, on a host that withheld a core. Forwarding stored 3,452 a second, at 23 ms.
+That leaves out the time for which a socket lies unread. With JSON and 1,500 statuses a second the three figures were 126, 30 and 37 ms, on a host that withheld a core. Forwarding stored 3,452 a second, at 23 ms.
+
+We took the rest for the nodes' own, and gave them more cores. One run each, on a quiet host, after the missed wake-up was fixed:
+
+| Cores: store, gateway and apiserver, nodes | Stored/s | Lease p99 | Quiet p99 | µs |
+|---|--:|--:|--:|--:|
+| 6, 11, 15 | 37,554 | 36 ms | 77 ms | 123 |
+| That, with three loops and three finishers | 37,342 | 44 ms | 64 ms | 115 |
+| 5, 9, 18 | 37,376 | 40 ms | 116 ms | 112 |
+
+So that guess was at most half right. In the last run six seconds had a p99 of 12 to 16 ms. The flood's first had 85, and one in which the rate dipped had 76.
+The gateway collected once in each run. Whether that is the dip was not measured, and is the next thing to find out.
