@@ -26,6 +26,9 @@ So the least that the follower must receive and sync before the first new commit
 Three stores in network namespaces with links of 1 Gbit/s, 30,000 pods of 14 KB that do not pack, and all on four shared cores. A follower was paused for 20 s of 1,800 updates a second, which is 0.5 GB.
 The leader was paused 0.2 s after it woke. No pod was written for 0.5 s, of which the election takes 0.3.
 
+At the first size, with 100,000 pods and 40 s of 2,300 updates a second, it was 0.6 s, in one run on 32 quiet cores. While the follower was paused, the updates' p99 was 32 ms,
+so [the 2.7 s of an earlier run](a-follower-that-was-away.md) was probably its three full cores. The watch stopped for 1 s in that time.
+
 `TestFailoverNeedsAFollowerThatMissedAFlood`, whose follower has a disk of 4 MiB/s, took 10 s to serve again after missing 32 MiB. After 80 MiB it now takes 0.5 to 1.3 s, in ten runs.
 
 ## What went wrong on the way
