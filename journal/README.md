@@ -53,6 +53,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-late-feed](a-late-feed.md): Quiet watchers do not wait for a feed that a flood has made late.
 - [the-bytes-of-watches](the-bytes-of-watches.md): Which replica feeds a router decides whose link fills.
 - [values-that-a-router-holds](values-that-a-router-holds.md): Feeds and gets leave out what the router has, and a replica works on a change once.
+- [a-watcher-that-begins-behind](a-watcher-that-begins-behind.md): History waits for a watcher that is catching up, or else the feed leaves its range out.
 - [what-delivery-costs](what-delivery-costs.md): Sending to watchers is at twice its floor, most of which is the cipher.
 - [room-for-narrow-watchers](room-for-narrow-watchers.md): Narrow watchers keep room on a full link.
 - [who-writes-a-watchers-socket](who-writes-a-watchers-socket.md): A watcher's socket is written with fewer wake-ups.
@@ -84,6 +85,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [one-bucket-for-the-disk](one-bucket-for-the-disk.md): One token bucket and one estimator pace a disk.
 - [keeping-the-network-queue-short](keeping-the-network-queue-short.md): Busy sockets are paced, to keep the network's queue short.
 - [pods-on-full-links](pods-on-full-links.md): A flood gives way to pods, and feeds keep off a leader whose link is full.
+- [sharing-full-links](sharing-full-links.md): Relays and feeds go where there is room, and a flood gives way when another shard falls behind.
 - [what-each-isolation-mechanism-buys](what-each-isolation-mechanism-buys.md): Each mechanism was taken out, and its loss measured.
 
 ## Replication and failures

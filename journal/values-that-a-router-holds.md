@@ -13,3 +13,5 @@ The router could hold each value plain, but 256 MB would then last 1.4 s. It hol
 That value's dictionary may have been trimmed meanwhile, so edits carry a checksum of their result.
 
 With eight routers and 400 writes a second of the pod job on a small rig, the feeds took 63 MB against 128, including the seconds before the shard had a dictionary. The routers' CPU did not change beyond the noise.
+
+On separate machines edits alone changed nothing, because [the watchers were not on the feed](a-watcher-that-begins-behind.md). We estimate from that run's counters that feeds sent 8% of their events' plain size, where held values alone would give 16%.

@@ -72,7 +72,7 @@ func TestAFeedOfHeldValuesIsWholeFromAnyReplica(t *testing.T) {
 		}
 		_, _ = random.Read(value)
 		revision := s.put(key, value).Revision
-		page := s.client.Read(t.Context(), shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: revision, Fed: fed})
+		page := s.client.Read(t.Context(), shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: revision, Fed: fed, Bulk: i%3 == 0})
 		changes, _ := shardapi.ParseChanges(page.Body)
 		e, rest, err := etcdwire.NextEvent(changes.Events)
 		if err != nil || len(rest) > 0 || !bytes.Equal(etcdwire.Bytes(e.KV, 5), value) || !bytes.Equal(etcdwire.Bytes(e.PrevKV, 5), values[key]) {
