@@ -95,5 +95,8 @@ func (o *Rollout) play(ctx context.Context, start time.Time, nodes *fleet.Fleet,
 	nodes.Audit(ctx)
 	caches := map[string]fleet.LeaseCache{nodes.APIServer: nodes.LeaseCache(ctx)}
 	seconds.Add(len(seconds), nodes.Take())
-	return newReport(Played{Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds, LeaseCaches: caches})
+	return newReport(Played{
+		Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds, LeaseCaches: caches,
+		SlowestEarlyRenewal: record.Record{setUp}.Flow(record.Leases).Write.Percentile(100),
+	})
 }
