@@ -45,7 +45,7 @@ No run lost a write or got a wrong answer.
 | A new stripe lost two disks just after the switch. `status` called the shard healthy while lists failed, and `recover` advised a call-off that was no longer possible | One run | The reports were fixed in 3f32ea63. The shard still needs a restore, as the manual says, though the old stripes have every key |
 | After a recovery of the ordering group, the switch waited over five minutes, until I compacted by hand | One run. The mirrors began anew twice within 0.1 s, which used up their tries | Left. `status` says what it waits for |
 | After `finalize`, a change of stripes takes `status` back to the older cluster version | Three runs with the tests' next release | Left. The next release must raise its new stripes, as `split` does |
-| When mirrors have lost their disks, `status` advises `recover`, but the way out is to call the change off | One run | Left. The manual has the right step |
+| When mirrors have lost their disks, `status` advises `recover`, but the way out is to call the change off | One run | A known issue, with a test. The manual has the right step |
 
 ## What held
 
@@ -61,10 +61,15 @@ No run lost a write or got a wrong answer.
 | A rolling upgrade, a way back and `finalize` | Beside up to 3,000 events/s, all 30,815 lease writes were stored, with a p99 of 92 ms and 1.3 s at worst. Two runs with the heavier recorder failed none either, but had 0.3 and 1.7 s |
 | The gateway's record | 34,109 writes with `--direct` and 36,339 without met 14 faults of gateways, apiservers, routers and replicas. The store's history had each success once, at the version in its answer, none of 19,866 with 429, and none twice |
 | The gateway as a user | `exec` carried 40 MiB both ways by SPDY and WebSocket. Open sessions and 4,075 writes passed two renewals of its certificates and a spoilt key. A drain failed no write, ended a watch cleanly at 5 s, and cut `exec` and `logs` at 15 s |
-| Who gets in | I read the new code for tokens, reads of Leases and narrowed lists. 540 gets with five kinds of certificate and nine sets of headers got the apiserver's status. Of 11 lists one differed: kube-apiserver 1.34.3 gave 2 of its 10 Events, and the gateway all |
-| Leaps | 24 faults came while a gap was open: kills, power cuts, and an emptied disk at either end, with three replicas, five, and stripes |
+| Who gets in | I read the new code for tokens, reads of Leases and narrowed lists. 540 gets with five kinds of certificate and nine sets of headers got the apiserver's status. Of 11 lists one differed: the gateway gave all 10 Events, and kube-apiserver 1.34.3 only two lines, which I did not look into |
+| Leaps | 32 faults came while a gap was open: kills, power cuts, and an emptied disk at either end, with three replicas, five, and stripes |
 | Mirrors' leases | 2,420 rounds of granting, using and revoking 120 IDs passed through four changes |
 | Polled connections and direct writes of the log | Up to 8,000 callers got and swapped their own keys on two connections, through power cuts. All of 632,000 swaps were kept, and none that was given up landed after its caller's next get |
+| Values sent as edits | 24 routers each watched 11,737 acknowledged puts of like values, through narrow links, kills and a power cut. Every value and previous value was right, and they applied over 32,000 edits |
+| A split whose command is killed or paused | Sixteen records were clean. Few signals fell inside the cutover, and no pause outlasted the command's hold |
+| Earlier releases | Directories and backups of all four opened whole, each with two leases that had keys in four shards |
+
+The gateway's two records were repeated on d84d8b29. On 700f8163, after the round's last change to the product, `MachinesFail`, five changes of stripes, and floods of a plain and a striped shard were clean, with real power cuts.
 
 ## Two arguments that no fix exists
 
@@ -85,3 +90,4 @@ In the checker's own test, one history that passed as sound is now a broken one,
 - I expected a narrowed list of all namespaces to skip Events if its selector named a namespace. It skipped none.
 - A probe of canceled Revokes across a first switch passed on the build from before that bug's fix too, so it says nothing of the fix.
 - Two clusters at once starved each other. Healing then paused, since replicas failed on three machines, and `restart --together` refused a program that took too long to start. Both passed alone, healing with fewer stripes.
+- A storm waits for three processes on each machine, so it hung on a layout whose stores ran two. Three later runs on starved cores counted no edits, and I took them as no check of those.
