@@ -36,7 +36,7 @@ An independent check made five changes under power cuts, pauses, kills and cut l
 
 ## How long writes wait
 
-The 250 ms are **not met** in any run so far, and no run has had the cores to show whether they can be. Each went from 2 to 4 stripes, as `scripts/restripe-drill.sh` does.
+The 250 ms are **not met** in any run so far, unless the one at 100,000 below included its switch. Each went from 2 to 4 stripes, as `scripts/restripe-drill.sh` does.
 Three supervisors and the generator shared four cores of a busy machine. Each line is one run, and no acknowledged write was lost or undelivered in any.
 
 | Events/s | Change during the flood | Write p99 | Slowest write | Not sent, since too many were under way |
@@ -47,6 +47,17 @@ Three supervisors and the generator shared four cores of a busy machine. Each li
 | 3,000 | Yes | 215 ms | 424 ms | 0 |
 
 At 15,000 the mirrors copied 215,000 revisions in 4 s, and the longest time without an answer was 78 ms. The worst seconds followed the switch. At 3,000 the slow seconds seem to be those in which processes started, as well as the switch.
+
+On 32 cores, one run each:
+
+| Events/s | The host withheld | The change | Slowest write |
+|---|---|---|---|
+| 100,000 | Nothing | Still copying 2 s before the flood ended, so the switch may have missed it | 105 ms |
+| 150,000 | 0.9 cores | **The mirrors did not catch up** until the flood had ended | 995 ms |
+| 150,000, with steps overlapped | 1.2 cores | Ended during the flood | 3.3 s, near the switch. Deliveries had also taken 2.5 s before the change began |
+
+A mirror read, packed and committed 2 MB in turn, which covered about 185,000 of the shard's revisions a second on four cores. It now overlaps up to four steps. With no flood, that took one mirror from 62,000 revisions a second to 105,000.
+**I first argued that a step's number made this safe.** The simulation found gaps within six seeds: a late step of another round can have the same number. A step now names the whole place that it follows, and 400 seeds pass.
 
 ## An hour's TTL leases
 

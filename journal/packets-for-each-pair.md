@@ -43,6 +43,10 @@ I could not show the gain of the first, third and fourth on shared cores: with e
 Together, on the 99 machines, they took 33 stripes from 342,000 events/s to 527,000, and the p99 at 150,000 from 3 s to 287 ms.
 Four stripes on 12 machines did not count as wide in that run, and stored 69,000 where they had stored 96,000. Their leaders were full and changed places, so four now count. That was not run again.
 
+On 32 cores, 256 stripes at 5,000/s then cost the ordering leader 0.54 cores, and a get and swap took 124 ms where 128 stripes had taken 31.
+With 9 stripes, 16 routers and 2 ms between machines, the pace raised a get's median from 32.1 ms to 33.5, and saved no packets at 20,000/s.
+**A get waits for the slowest of all routers and their clients,** which I take to be most of that time. The narrower promise that [lost with two routers](permits-and-the-floor.md) should be measured again with many.
+
 **A wrong guess.** I first sent all of a wide shard's reads to its leaders, since that needs a third of the connections. It is right only where every machine leads a stripe, and is kept for that case.
 
 ## A get's round trips
