@@ -28,8 +28,9 @@ const (
 )
 
 // noteClaim has the machine ask a voter of another lineage for its copy, if it might follow that.
+// One with only routers follows its stores, even into a restore whose clock was behind.
 func (l *Local) noteClaim(address string, lineage catalog.Lineage) {
-	if own := l.clerk.Copy(); own.Revision == 0 || lineage.Epoch > own.Lineage.Epoch {
+	if own := l.clerk.Copy(); own.Revision == 0 || lineage.Epoch > own.Lineage.Epoch || len(l.standing.Load().site.ownReplicas()) == 0 {
 		select {
 		case l.claims <- address:
 		default: // it claims again

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -15,6 +16,8 @@ type Status struct {
 	Shards []ShardStatus `json:"shards"`
 	// SendsAway says why the router sends clients to other routers, if it does.
 	SendsAway string `json:"sends_away,omitempty"`
+	// Lineage is the first that the router followed. It is restarted to follow another.
+	Lineage uint64 `json:"lineage,omitempty"`
 }
 
 // ShardStatus is a router's view of a shard that it serves.
@@ -26,8 +29,9 @@ type ShardStatus struct {
 }
 
 func (r *router) handleAdmin(mux *http.ServeMux) {
+	firstLineage := r.cluster.Lineage()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why()}
+		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Lineage())}
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
 			status.Shards = append(status.Shards, ShardStatus{s.Name, r.shards[s].commitsEveryKey(), view.Term, view.Revision})

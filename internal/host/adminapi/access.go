@@ -74,6 +74,7 @@ func unfinishedSplit(to *topology.Shard) string {
 type routerView struct {
 	Shards    []struct{ Name string }
 	SendsAway string `json:"sends_away"`
+	Lineage   uint64
 }
 
 // lacks returns a problem if the router does not know of a shard that has taken keys from one of its ports.

@@ -99,11 +99,19 @@ func hasOtherPlaces(own, file *topology.Cluster, left map[string][]string) bool 
 	})
 }
 
-// judgeMachines says why a supervisor has not started a process.
+// judgeMachines says why a supervisor has not started a process, and names the routers that every replica refuses.
 func (s *Status) judgeMachines(supervisors map[string]Supervisor) {
+	lineages := map[uint64]bool{}
+	for _, store := range supervisors {
+		if store.State.Revision > 0 {
+			lineages[store.State.Lineage.ID] = true
+		}
+	}
 	for i, r := range s.Routers {
 		if why := supervisors[r.Machine].Waits; !r.Up && why != "" {
 			s.Routers[i].Problem = "waits: " + why
+		} else if r.lineage != 0 && len(lineages) > 0 && !lineages[r.lineage] {
+			s.Routers[i].Problem = "it is from before a restore, so replicas refuse it until its machine has joined them"
 		}
 	}
 	for _, group := range s.Shards {

@@ -126,6 +126,8 @@ type RouterStatus struct {
 	ProcessStatus
 	Up        bool     `json:"up"`
 	Endpoints []string `json:"endpoints"`
+
+	lineage uint64
 }
 
 // Describe asks many processes at once, and takes one that is slow to answer for down. It goes by the catalog.
@@ -293,6 +295,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica, answe
 func (c *Client) describeRouter(ctx context.Context, r *topology.Router, answer Answer) RouterStatus {
 	var view routerView
 	status := RouterStatus{ProcessStatus: c.describeProcess(ctx, r.Process(), answer, &view)}
+	status.lineage = view.Lineage
 	if status.Up = status.Problem == ""; status.Up {
 		status.Problem = view.lacks(c.Cluster, r)
 	}
