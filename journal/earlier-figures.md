@@ -1,6 +1,6 @@
 # Figures that left the manual
 
-Each was measured on code older than the present flow control, packing and stripes, or on several builds, and is kept here as it was printed.
+Each was measured on older code, or on several builds, and is kept here as it was printed.
 The manual has a new figure only where one was measured again.
 
 ## Backup and restore, at 640632b or before
@@ -830,3 +830,64 @@ writes was 32 ms (`go -C conformance test ./etcdapi -v -run 'TestSplit$' -split-
 ## Sizes for a million nodes
 
 The manual estimated 3 machines of 8 cores and 32 GiB for leases and nodes, and 51 for 20 million pods in 17 stripes. The flood of 2,500,000 events/s was not reached.
+
+## With gets and TLS, at 828c2e1f or before
+
+Each cell is the range of three runs on 32 AMD EPYC cores. An Event cost the gateway 110 to 130 µs, and a flooded apiserver 2.6 to 2.9 ms.
+
+### At the kubelet
+
+In [the drill of kubelets](../docs/kubelet-drill.md), 15,000 nodes offer 37,500 Events/s to one kube-apiserver 1.34.3. Every renewal was stored, and no answer was wrong.
+Every run with a gateway kept the promise of a lease p99 within 100 ms. **All the others broke it, and only one run, forwarding, met the gate of 25 ms.**
+
+| | Events stored/s | Lease p99 | Quiet p99 |
+|---|---|---|---|
+| A gateway that [writes directly](../docs/gateway.md#writing-directly) | 37,420–37,490 | 30–39 ms | 36–60 ms |
+| A [gateway](../docs/gateway.md) that forwards | 2,920–3,820 | 21–40 ms | 24–34 ms |
+| Split etcd, no gateway | 3,270–3,430 | 696–1,081 ms | 10 s, the deadline |
+| Release 5fccd61, no gateway | 4,770–5,350 | 549–684 ms | 10 s |
+| The first version, 11023be, no gateway | 2,960–5,230 | 729–1,188 ms | 10 s |
+
+The last two rows are from an earlier form of the drill. The drill's watcher kept up with the Events in all, but an ordinary client-go watcher took only 23,000 a second.
+With direct writes, the nodes themselves sent 1% of renewals over 8–11 ms late, which counts in the p99.
+The host withheld 1.1 cores in forwarding's worst run, 3.8 in 11023be's, and at most about one in the others.
+
+[On separate, noisier machines](kubelets-on-separate-machines.md), in one run each of 9e6e6a22, 15,000 nodes stored 37,494 Events/s with a lease p99 of 75 ms.
+**60,000 nodes broke the promise:** six gateways stored 124,787 a second at 1,589 ms, and twelve, with no watcher of Events, 149,263 at 106 ms.
+Every renewal was stored, but a fault of the drill's own made its watches late and incomplete.
+
+### The whole rollout
+
+At the store, [the rig](../conformance/measuring.md#the-rig) plays 60,000 nodes, 32 apiservers and 150,000 events/s, of which nine in ten are a get and a swap. Three stores have 4 cores and a link of 1 Gbit/s each.
+The aim is every event stored, with a p99 under 50 ms for the write and 100 ms for its delivery. **Keyspace stored every event in one run of three, and missed both times in all.**
+
+| | Stored and delivered/s | Write p99 | Delivery p99 | CPU per event | Lease p99 | Cores withheld |
+|---|---|---|---|---|---|---|
+| Keyspace | 126,000–150,000 | 0.25–0.56 s | 0.35–2.9 s | 62–73 µs | 10–13 ms | 0–0.6 |
+| 5fccd61 | 53,000–62,000 | 0.75–0.93 s | 0.76–0.94 s | 138–146 µs | 9–12 ms | 0.2–1.3 |
+| 11023be | 10,000–17,000 | 1.2–2.6 s | 12–16 s | 180–186 µs | 7–**105 ms** | 0–1.2 |
+| Split etcd | 15–97 | 5 s, the deadline | | | **2.2–4.0 s** | 0–7 |
+| The same, at a `tenth` | 4,980–6,650 | 3.2–4.2 s | 4.4–7.0 s | 1 ms | **125–161 ms** | 0 |
+
+The last three rows were timed earlier. etcd has no routers beside its clients, so watches fill its links, and it stored 48–78% of renewals. A tenth of the flood, with no pods and two apiservers, leaves the links free.
+
+### Other loads
+
+Every renewal was stored, and no answer was wrong. Bold misses the [lease gate](../docs/drill.md#the-verdict), which is 25 ms on the rig and 10 ms on six cores.
+
+| Load | Is | Events/s | Write p99 | Lease p99 | Cores withheld |
+|---|---|---|---|---|---|
+| `stripes` | The rollout, on three stripes. Delivery's p99 was 0.6–7.1 s | 98,000–150,000 | 0.2–0.4 s | 15–20 ms | 0–0.2 |
+| `stripes`, 5fccd61 | | 32,000–35,000 | 2.5–3.1 s | 11–13 ms | 0.2–1.3 |
+| `six-cores` | 100,000 events/s for `keyspace up` | 83,000–100,000 | 0.2–0.5 s | **11.3–11.9 ms** | 0 |
+| `six-cores`, 5fccd61 | | 28,000–34,000 | 1.0–1.4 s | 9.1–9.4 ms | 0 |
+| `flat-out` | 300,000 events/s, with no pods | 127,000–133,000 | 0.4–1.7 s | 11–13 ms | 0–0.1 |
+| `encrypted` | The rollout, with values that do not pack. Pod watches were 1.6–6.8 s late | 8,800–17,000 | 1.3–2.7 s | 20–**57 ms** to deliver; two runs missed | 0–0.2 |
+| `killed`, 5fccd61 | The event leader is killed. Writes stopped for 81–103 ms | 47,000–60,000 | 0.8–1.1 s | 10–15 ms | 0.1–2.2 |
+| `paused`, 5fccd61 | It is paused. Writes stopped for 248–274 ms | 40,000–62,000 | 0.6–1.1 s | 8–17 ms | 0–3.5 |
+| `pod-job`, 5fccd61 | 40,000 pods a minute reach 16 apiservers at a p99 of 31–45 ms | | | 6–8 ms | 0–0.1 |
+| `leases`, 5fccd61 | Renewals alone, on 2.2–2.4 cores | | | 5–8 ms | 0–0.4 |
+| `six-cores-x6`, 5fccd61 | 600,000 events/s. The quiet tenant's p99 was 3.2–3.8 s | 22,000–36,000 | 4–5 s | **13–14 ms** | 0–0.1 |
+
+**`encrypted` carries fewer events than 5fccd61 did**: 22,000–28,000 in earlier runs, which failed 4–29% of pod writes. None fails now.
+In one run each of `flat-out` and `encrypted`, the quiet tenant's p99 passed 1 s.
