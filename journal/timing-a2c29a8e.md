@@ -60,3 +60,20 @@ The events that a fault cost were worth 2.3, 0.9 and 2.5 s of the flood in `kill
 
 The disturbed set made me suspect two regressions. That of the creates' p99 was not confirmed. **That of the pod job's deliveries was:** three of its four runs with nothing withheld took 112 to 283 ms.
 The store used 7.5 to 8 cores for the job, where 5fccd61 used 12.5 to 13.1. I have not looked for the cause.
+
+## A change of stripes
+
+These are three runs of `scripts/restripe-drill.sh 2 4 100000`, which has no TLS. Each switched before its drill ended, and delivered every stored event.
+
+| Cores withheld | Events stored | Write p99 | Slowest write | Lease p99 |
+|--:|--:|--:|--:|--:|
+| 0.9 | 96.5% | 664 ms | 2,425 ms | 62 ms |
+| 0.7 | 97.7% | 532 ms | 1,917 ms | 30 ms |
+| 0 | All | 86 ms | 239 ms | 11 ms |
+
+Only the last met the aim that no write waits over 250 ms.
+
+## A restore from an archive
+
+In one run of `scripts/time-archive.sh restore`, with 0.1 cores withheld, 10 million objects made an archive of 1,852 MiB. It took 4.8 s to read, 8.0 s to extract, and 16.1 s more until the restored shard was healthy.
+That is five times the reading, where the aim is twice.
