@@ -68,3 +68,8 @@ Every renewal now reached the watches, at the store and at the apiservers. I can
 
 The 321 were all marked before the measured part, while 60,000 nodes registered at once. The marks that left an Event came 48 to 82 s after the first node began, at a steady nine a second, so the controller's own rate limit probably hid more.
 The drill does not time renewals during registration. So either those stalled, or the controller's watch fell 40 s behind: its apiserver had ended 416 slow watches of Leases by the end, and had served 204 of the controller's kind.
+
+## The next question
+
+**Which of those two was it?** No machine of ours holds 60,000 connections with their watches, so only the full size can say. The drill now times renewals during registration, and the controller manager logs each watch that it starts.
+The same cores are cut into 24 gateways and 24 machines of nodes, of 4 cores each, so that no tunnel is full. That also says how much of the 283 ms was the tunnels'.

@@ -67,3 +67,7 @@ With that fixed, one run of 48 s filled the clients' machines, whose hosts withh
 **So the target of 1 s is missed, and the next run needs a machine for each apiserver.**
 
 One of these runs reported 1,914 wrong answers, which were my own doing. My script emptied the store for the next run at second 39, and two late drills read their keys back at second 47.
+
+## With a machine for each apiserver
+
+The question: **when no client is short of CPU, are pod watches under 1 s late for ten minutes, and what cuts the pods' history?** It takes the 15 stores and 32 clients.
