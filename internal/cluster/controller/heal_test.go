@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -439,6 +440,37 @@ func TestHealingKeepsTheCountsThatAFileLeavesToItsPlacement(t *testing.T) {
 					t.Errorf("%d processes have become %v", planned, w.placement())
 				}
 			})
+		}
+	}
+}
+
+var largeCluster = flag.Int("machines", 72, "how many machines the large cluster has")
+
+// A fiftieth of the machines die at once, and so does the catalog's leader. Each answer to the controller takes up to 2 s.
+func TestALargeClusterHealsWithItsVotersOffTheMachinesOfLeases(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(*largeCluster, fmt.Sprintf("[leases, {name: events, stripes: %d}]", *largeCluster/4)))
+	w.run(healAfter)
+	w.awaitSettled(0)
+	w.slowestAnswer = 2 * time.Second
+	first := w.file().Machine(w.leader().name)
+	others := slices.DeleteFunc(w.file().Stores(), func(m *topology.Machine) bool { return m.Zone != first.Zone || m == first })
+	for _, m := range append(others[:*largeCluster/50], first) {
+		w.machine(m.Name).kill()
+	}
+	w.run(healAfter)
+	due := w.now
+	for slices.ContainsFunc(w.file().Processes(), func(p topology.Process) bool { return w.machine(p.Machine.Name).node == nil }) && w.now < due+2*time.Minute {
+		w.run(time.Second)
+	}
+	t.Logf("%d processes had moved %v after heal_after, at revision %d", w.latest.Healing.Moves(), w.now-due, w.latest.Revision)
+	w.run(5 * time.Second)
+	w.expectWhole()
+	for _, state := range []*catalog.State{w.committed[1], w.latest} {
+		for _, r := range w.parse(state.File).Shard("leases").Replicas {
+			if _, votes := state.Voter(r.Machine.Name); votes {
+				t.Errorf("at revision %d, the machine of %s has a seat", state.Revision, r.ID)
+			}
 		}
 	}
 }

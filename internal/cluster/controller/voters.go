@@ -14,6 +14,8 @@ const (
 	mostVoters = 5
 	// A voter that is silent for this long gives its seat to another machine. That copies nothing, so it need not wait.
 	unseatAfter = 5 * time.Second
+	// Beyond so many machines, the leader's messages and its edits of the file take a good part of a small machine.
+	manyMachines = 64
 )
 
 // Founding returns the state with which a machine sets out to found a catalog. Founders
@@ -70,9 +72,9 @@ func chooseVoters(file *topology.Cluster, consider func(machine string) (candida
 			candidates = append(candidates, c)
 		}
 	}
-	inZone, chosen := map[string]int{}, map[string]bool{}
+	inZone, chosen, duty := map[string]int{}, map[string]bool{}, duties(file)
 	cost := func(c candidate) []int {
-		return []int{count(chosen[c.Machine]), count(c.silent), count(c.empty), inZone[c.zone], count(c.newcomer)}
+		return []int{count(chosen[c.Machine]), count(c.silent), count(c.empty), inZone[c.zone], duty[c.Machine], count(c.newcomer)}
 	}
 	for range min(seats, (len(candidates)-1)|1) {
 		best := slices.MinFunc(candidates, func(a, b candidate) int { return slices.Compare(cost(a), cost(b)) })
@@ -85,6 +87,26 @@ func chooseVoters(file *topology.Cluster, consider func(machine string) (candida
 		}
 	}
 	return voters
+}
+
+// duties ranks the machines of a large cluster by how many clients would wait if they also led the catalog.
+func duties(file *topology.Cluster) map[string]int {
+	const leads, orders, renews = 1, 2, 3
+	if len(file.Machines) <= manyMachines {
+		return nil
+	}
+	duty := map[string]int{}
+	for _, p := range file.Processes() {
+		switch name := p.Machine.Name; {
+		case p.Class == topology.Critical:
+			duty[name] = renews
+		case p.Shard != nil && len(p.Shard.Stripes) > 0:
+			duty[name] = max(duty[name], orders)
+		case p.Shard == nil || p.Shard.Wanted[0].Machine == name:
+			duty[name] = max(duty[name], leads)
+		}
+	}
+	return duty
 }
 
 func count(b bool) int {
