@@ -86,3 +86,13 @@ What is left is a second of CPU, of which 45% is TLS handshakes. Supervisors cou
 | 44, and 39 more | 104 | 78 |
 
 A machine that joins by itself now waits for enough others to make a set. If none come within half of `heal_after`, healing gives it single replicas.
+
+## Small machines, and spares
+
+Reading the plans for 60,000 nodes on 100 and 1,000 small machines showed three faults. None of the changes was timed.
+
+| Fault | Change |
+|---|---|
+| Leases, the ordering groups and `default` took the first machines of the list, whatever their size. They need [two cores](a-hundred-small-stores.md), and cannot spread their keys | From 50 stores on they take those with most memory, in healing too. A setting for cores was the other option, but machines with more cores nearly always have more memory |
+| On 100 machines of 4 GiB every machine had a replica, so healing had to give a stripe a neighbour | One set in thirty stays empty |
+| Machines of 8 GiB got 12 stripes of 12,500 Events a second, and left the rest idle. One-core stripes had a p99 of 1.4 s at that rate, and 287 ms at 4,500 | While sets are free, such machines get a stripe for each 2,500 nodes: 20 on 100 machines, and 24 on 1,000 |

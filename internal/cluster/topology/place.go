@@ -192,7 +192,7 @@ func (p *placer) placeRest(g *group) {
 }
 
 // A cost ranks a machine for a process. An earlier term outweighs all later ones.
-type cost [10]int
+type cost [11]int
 
 func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int, fellow bool) cost {
 	t := p.on[m]
@@ -218,7 +218,11 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 		if fellow {
 			stranger = 0
 		}
-		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, t.needed, t.leads[g.whole], t.firsts}
+		smallness := 0 // a group that is no stripe has all of its shard's keys or reports, so it gets the largest free machine
+		if g.whole == nil && p.isSpacious() {
+			smallness = -int(m.plannedMemory() >> 20)
+		}
+		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, smallness, t.needed, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }

@@ -11,13 +11,26 @@ import (
 // fewestSets must be left for stripes to keep off other machines altogether.
 const fewestSets = 2
 
+// spareSets returns how many of a spacious cluster's sets stay empty. Healing then finds a free machine in each zone, and need not slow a stripe with a neighbour.
+func spareSets(sets int) int {
+	const fewest, setsPerSpare = 8, 30
+	return divideUp(max(sets-fewest, 0), setsPerSpare)
+}
+
 // setsFor divides the machines that a shard's stripes may use. They stay one set if they are too few, or their zones too uneven.
 func (p *placer) setsFor(g *group) [][]*Machine {
 	pool := slices.DeleteFunc(slices.Clone(g.candidates), func(m *Machine) bool { return p.on[m].kept })
-	if sets := deal(pool, g.candidates, len(g.members)); len(sets) >= fewestSets {
-		return sets
+	if p.isSpacious() { // the last sets are the last to be used, so large machines are left as spares for the other groups
+		slices.SortStableFunc(pool, func(x, y *Machine) int { return cmp.Compare(x.plannedMemory(), y.plannedMemory()) })
 	}
-	return [][]*Machine{g.candidates}
+	sets := deal(pool, g.candidates, len(g.members))
+	switch used := len(sets) - spareSets(len(sets)); {
+	case len(sets) < fewestSets:
+		return [][]*Machine{g.candidates}
+	case p.isSpacious() && p.isNew && len(g.whole.Stripes) <= used:
+		return sets[:used]
+	}
+	return sets
 }
 
 // deal divides some of a shard's candidates into as many sets as can each spread a stripe over zones as well as all of them can.

@@ -20,6 +20,9 @@ const (
 	// So many machines have so many groups that, with three replicas each, a few deaths at once would often stop one.
 	fiveReplicasFromMachines = 300
 
+	// A machine with less memory is taken to have a core or two. While there are sets to spare, its stripe of events takes only so many nodes' flood.
+	smallMemory, nodesPerSmallStripe = 16 << 30, 2500
+
 	// Pods and events each get about a quarter of a machine that has every shard.
 	memoryPerByte, assumedMemory = 4, 16 << 30
 
@@ -39,10 +42,13 @@ var (
 func (d demand) stripes(nodes int, machines []*Machine) int {
 	each := d.mostNodes
 	for _, m := range machines {
-		each = min(each, cmp.Or(m.MemoryBytes, assumedMemory)/memoryPerByte/d.bytesPerNode)
+		each = min(each, m.plannedMemory()/memoryPerByte/d.bytesPerNode)
 	}
 	return divideUp(nodes, int(max(each, 1)))
 }
+
+// plannedMemory is a plan's only measure of a machine's size.
+func (m *Machine) plannedMemory() int64 { return cmp.Or(m.MemoryBytes, assumedMemory) }
 
 // UnpackedPodBytes returns what the pods of the file's `nodes` take if they do not pack, or 0.
 func (c *Cluster) UnpackedPodBytes() int64 { return int64(c.file.Nodes) * podDemand.bytesPerNode }
@@ -111,15 +117,22 @@ func (b *builder) defaultStripes(e shardEntry, shard *Shard) (stripes int) {
 		machines = b.census.forStripes(len(shard.Replicas))
 	}
 	sets := max(machines/len(shard.Replicas), 1)
+	used := sets
+	if b.census.isSpacious() && len(e.Machines) == 0 {
+		used -= spareSets(sets)
+	}
 	switch {
 	case shard.Name == "pods" && (b.Nodes > 0 || b.census.isSpacious()):
-		return min(sets, podDemand.stripes(b.nodes(), shard.candidates))
+		return min(used, podDemand.stripes(b.nodes(), shard.candidates))
 	case shard.Name != "events":
 		return 1
 	case b.Nodes > 0:
 		stripes = min(machines, eventDemand.stripes(b.Nodes, shard.candidates))
+		if b.census.isSpacious() && slices.ContainsFunc(shard.candidates, func(m *Machine) bool { return m.plannedMemory() < smallMemory }) {
+			stripes = max(stripes, min(used-podDemand.stripes(b.Nodes, shard.candidates), divideUp(b.Nodes, nodesPerSmallStripe)))
+		}
 	case b.census.isSpacious():
-		stripes = min(sets, mostStripesBySets)
+		stripes = min(used, mostStripesBySets)
 	default:
 		stripes = machines
 	}

@@ -36,7 +36,9 @@ func TestANewClusterIsSizedByItsMachinesAndNodes(t *testing.T) {
 		{8, "", ", memory: 2GiB", widths{8, 0, 2, 2, 2}},
 		{15, "nodes: 120000", ", memory: 64GiB", widths{9, 3, 7, 4, 2}},
 		{100, "nodes: 60000", ", memory: 4GiB", widths{23, 12, 8, 2, 3}},
-		{1000, "", ", memory: 4GiB", widths{195, 48, 32, 9, 12}},
+		{100, "nodes: 60000", ", memory: 8GiB", widths{20, 6, 8, 2, 2}},
+		{100, "nodes: 60000", ", memory: 32GiB", widths{12, 2, 8, 2, 2}},
+		{1000, "", ", memory: 4GiB", widths{188, 48, 32, 9, 12}},
 	} {
 		text := test.nodes + "\n" + strings.ReplaceAll(machines(test.machines, 3), "}", test.memory+"}")
 		planned := plannedText(t, text)
@@ -51,6 +53,28 @@ func TestANewClusterIsSizedByItsMachinesAndNodes(t *testing.T) {
 		if got := widthsOf(mustParse(t, text+"id: used\n")); got != (widths{0, 0, 2, 2, 2}) {
 			t.Errorf("%+v: a cluster that may have run without a plan gets %v", test, got)
 		}
+	}
+}
+
+func TestASpaciousClusterKeepsSparesAndGivesLargeMachinesToWholeShards(t *testing.T) {
+	text := "nodes: 60000\nmachines:\n"
+	for i := range 100 {
+		text += fmt.Sprintf("- {name: m%d, zone: z%d, memory: %dGiB}\n", i, i%3, []int{4, 4, 8, 4}[i%4])
+	}
+	c := mustParse(t, plannedText(t, text))
+	spares := slices.Clone(c.Machines)
+	for _, group := range c.Shards {
+		for _, r := range group.Replicas {
+			if spares = slices.DeleteFunc(spares, func(m *Machine) bool { return m == r.Machine }); group.Whole == nil && r.Machine.MemoryBytes < 8<<30 {
+				t.Errorf("%s is on a small machine", r.ID)
+			}
+		}
+	}
+	if zones := countZones(spares); len(zones) < 3 {
+		t.Errorf("the machines with no replica are in the zones %v", zones)
+	}
+	if c.SpreadStripes() != nil {
+		t.Error("the first apply would move replicas")
 	}
 }
 

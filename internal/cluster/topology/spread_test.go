@@ -86,7 +86,7 @@ func TestEventsGetStripesOnlyInANewClusterOfFiveMachines(t *testing.T) {
 		}
 		return len(c.Shard("events").Stripes), string(planned)
 	}
-	for machines, want := range map[int]int{3: 0, 4: 0, 5: 5, 9: 9, 12: 7, 200: 61} {
+	for machines, want := range map[int]int{3: 0, 4: 0, 5: 5, 9: 9, 12: 7, 200: 59} {
 		got, planned := stripes("machines:\n" + machineLines(0, machines, false))
 		grown, _ := stripes(strings.Replace(planned, "machines:\n", "machines:\n"+machineLines(machines, machines+3, false), 1))
 		if got != want || grown != want {
