@@ -64,7 +64,7 @@ func cancelCommand() *cobra.Command {
 
 // changeCommand returns a command that edits the cluster file and applies it.
 func changeCommand(use, short string, arguments int, edits func(ctx context.Context, client *adminapi.Client, healed change.Healed, args []string) ([]topology.Edit, error)) *cobra.Command {
-	var config, cert, key string
+	var cluster clusterFlags
 	var o change.ApplyOptions
 	cmd := &cobra.Command{
 		Use:   use + " --config FILE",
@@ -72,7 +72,11 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 		Long:  short + ".\nIt updates the cluster file. If you interrupt it, the cluster goes on with the change.",
 		Args:  exactArgs(arguments),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := adminapi.OpenFile(config, cert, key)
+			config := cluster.file()
+			if config == "" {
+				return fmt.Errorf("%s rewrites your cluster file: name it with --config, or in KEYSPACE_CONFIG", cmd.Name())
+			}
+			client, err := cluster.open()
 			if err != nil {
 				return err
 			}
@@ -117,11 +121,10 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 			return change.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},
 	}
-	cmd.Flags().StringVar(&config, "config", "", "the cluster file")
-	cmd.Flags().StringVar(&cert, "cert", "", "an administrator's certificate")
-	cmd.Flags().StringVar(&key, "key", "", "the certificate's private key")
+	cmd.Flags().StringVar(&cluster.config, "config", "", "the cluster file (default: $KEYSPACE_CONFIG)")
+	cmd.Flags().StringVar(&cluster.cert, "cert", "", "an administrator's certificate (default: $KEYSPACE_CERT)")
+	cmd.Flags().StringVar(&cluster.key, "key", "", "the certificate's private key (default: $KEYSPACE_KEY)")
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only show the moves, budgets, endpoints and clients that the change would touch")
 	cmd.Flags().BoolVar(&o.Force, "force", false, "go on although budgets do not fit, or connected clients would lose their last endpoint")
-	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -13,10 +14,22 @@ import (
 func exactArgs(n int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) != n {
-			return fmt.Errorf("wrong number of arguments (%d); usage: %s", len(args), cmd.UseLine())
+			return withUsage(cmd, fmt.Errorf("wrong number of arguments (%d)", len(args)))
 		}
 		return nil
 	}
+}
+
+// withUsage adds to a mistake in a command line how that line should look.
+func withUsage(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w; usage: %s (--help lists the flags)", err, cmd.UseLine())
+}
+
+// restoreHint answers `keyspace restore`, for which cobra would suggest `restart`.
+func restoreHint() *cobra.Command {
+	return &cobra.Command{Use: "restore", Hidden: true, DisableFlagParsing: true, RunE: func(*cobra.Command, []string) error {
+		return errors.New("to restore a backup, stop the cluster and its clients, and start `keyspace host` or `keyspace up` in a new directory, with --restore BACKUP")
+	}}
 }
 
 // pathFlags name the flags, of any command, that take a file or directory.

@@ -38,6 +38,11 @@ func TestMistakesAreNamedAndLeaveNothingBehind(t *testing.T) {
 	writeFile(t, "other.json", "\uFEFF{}")
 	for want, args := range map[string][]string{
 		"usage: keyspace split PREFIX NAME":  {"split", "sales"},
+		"usage: keyspace plan FILE":          {"plan", "--config", "cluster.yaml"},
+		"usage: keyspace certs [--config":    {"certs", "cluster.yaml"},
+		"with --restore BACKUP":              {"restore", "--from", "monday"},
+		`and not "lb:2379"`:                  {"certs", "--host", "::1,lb:2379"},
+		`and not "https://lb"`:               {"certs", "gateway", "--host", "https://lb"},
 		"--dir is empty":                     {"status", "--dir", ""},
 		"--config is empty":                  {"certs", "--config", ""},
 		"--endpoints is empty":               {"drill", "--endpoints", "", "--scale", "0"},

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,10 +25,10 @@ type certsOptions struct {
 func certsCommand() *cobra.Command {
 	var o certsOptions
 	cmd := &cobra.Command{
-		Use:   "certs",
+		Use:   "certs [--config FILE]",
 		Short: "Make a certificate authority and certificates for machines, clients and administrators",
 		Long:  "Make a certificate authority and certificates for machines, clients and administrators.\nWhat the directory already holds is kept, so run it again to add a machine, a client or a host name.",
-		Args:  cobra.NoArgs,
+		Args:  exactArgs(0),
 		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	flags := cmd.Flags()
@@ -43,6 +44,9 @@ func certsCommand() *cobra.Command {
 }
 
 func (o *certsOptions) run(cmd *cobra.Command) (err error) {
+	if err := checkHosts(o.hosts); err != nil {
+		return err
+	}
 	cluster := topology.Default(topology.DefaultPort)
 	if o.config != "" {
 		if cluster, err = topology.Load(o.config); err != nil {
@@ -82,6 +86,16 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 	}
 	if end, cutShort := authority.End(); cutShort {
 		fmt.Fprintf(cmd.OutOrStdout(), "the authority ends on %s, and every certificate with it: replace it before then\n", end.Format(time.DateOnly))
+	}
+	return nil
+}
+
+// checkHosts refuses a URL, or a name with a port, which no client would find in a certificate.
+func checkHosts(hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && strings.ContainsAny(host, ":/ ") {
+			return fmt.Errorf("--host takes host names or IP addresses, with no scheme, port or space, and not %q", host)
+		}
 	}
 	return nil
 }

@@ -15,6 +15,9 @@ func gatewayCertsCommand() *cobra.Command {
 		Short: "Make or renew the certificates and the kubeconfig of keyspace-gateway",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkHosts(o.Hosts); err != nil {
+				return err
+			}
 			madeAuthority, err := gatewaycerts.Write(o)
 			if madeAuthority {
 				fmt.Fprintf(cmd.OutOrStdout(), "made front-proxy-ca.crt in %s: give it to every apiserver, with the flags from `keyspace kube-flags --gateway-ca FILE`\n", o.PKI)

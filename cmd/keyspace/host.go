@@ -48,6 +48,7 @@ func hostCommand() *cobra.Command {
 			if listener != nil {
 				go local.ServeProbes(listener)
 			}
+			cmd.PrintErrf("%s has started. `keyspace status --dir %s` shows the cluster.\n", o.Machine, o.Dir)
 			<-cmd.Context().Done()
 			return nil
 		},

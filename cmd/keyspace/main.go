@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 		PersistentPreRunE: refuseBadFlags,
 	}
 	root.SetVersionTemplate("{{.Version}}\n")
+	root.SetFlagErrorFunc(withUsage)
 	root.AddCommand(
 		upCommand(),
 		hostCommand(),
@@ -49,6 +50,7 @@ func rootCommand() *cobra.Command {
 		recoverCommand(),
 		backupCommand(),
 		verifyCommand(),
+		restoreHint(),
 		extractCommand(),
 		listCommand(),
 		processCommand(topology.ReplicaKind, runReplica),

@@ -87,6 +87,9 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 
 // onAllShards calls do while no other command changes the cluster, unless a split is unfinished.
 func onAllShards(cmd *cobra.Command, client *adminapi.Client, do func(context.Context, *adminapi.Client) error) error {
+	if err := checkMayMoveKeys(cmd, client); err != nil {
+		return err
+	}
 	ctx := cmd.Context()
 	hold, err := client.Catalog().Hold(ctx, cmd.Name())
 	if err != nil {

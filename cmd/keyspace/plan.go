@@ -29,8 +29,8 @@ func planCommand() *cobra.Command {
 			if err := cluster.WritePlan(cmd.OutOrStdout()); err != nil {
 				return err
 			}
-			if advice := cluster.LayoutAdvice(); advice != "" {
-				cmd.PrintErrf("\nWarning: %s\n", advice)
+			for _, warning := range cluster.Warnings() {
+				cmd.PrintErrf("\nWarning: %s\n", warning)
 			}
 			if err := planBudgets(cmd, cluster, check); err != nil || check {
 				return err
@@ -45,7 +45,7 @@ func planCommand() *cobra.Command {
 			if err := replaceFile(args[0], text); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "\nWrote the ID and placement into %s. Copy it to every machine.\n", args[0])
+			fmt.Fprintf(cmd.OutOrStdout(), "\nWrote the ID and placement into %s. Copy it to every machine that has not started yet.\n", args[0])
 			return nil
 		},
 	}

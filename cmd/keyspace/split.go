@@ -24,6 +24,9 @@ func splitCommand() *cobra.Command {
 	cmd.Flags().IntVar(&shard.Replicas, "replicas", 0, "how many replicas it gets (default as in a cluster file)")
 	cmd.Flags().BoolVar(&noKubernetes, "no-kubernetes", false, "allow a part of a Kubernetes resource to move, since no kube-apiserver uses the cluster")
 	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
+		if err := checkMayMoveKeys(cmd, client); err != nil {
+			return err
+		}
 		shard.Prefix, shard.Name = args[0], args[1]
 		if err := kubeflags.CheckPrefix(client.Cluster, shard.Name, shard.Prefix); err != nil && !noKubernetes {
 			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)

@@ -27,7 +27,7 @@ func (l *Local) barred(m topology.Process) string {
 	case l.misplaced != "":
 		return l.misplaced
 	case l.unconfirmed:
-		return "its directory is new, and waits: " + cmp.Or(l.outside, "it is asking the other machines")
+		return "its directory is new: " + cmp.Or(l.outside, "it is asking the other machines")
 	case founding && (!isReplica(m) && l.Source != fromEarlier || l.Source == fromInit && l.isAlone(m.ID)):
 		return cmp.Or(l.outside, "the catalog is being founded, which needs most of the machines with replicas")
 	case isReplica(m) && slices.Contains(l.unproven, m.ID):

@@ -188,6 +188,8 @@ func (l *Local) resume(o MachineOptions, before *site) (err error) {
 		return l.checkFits(before.cluster)
 	case len(before.Machines) > 1 || former.Name != self.Name && !renamed:
 		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, former.Name, self.Name)
+	case o.Found != nil && !o.Init:
+		return fmt.Errorf("%s has been used already: to restore a backup, move it aside first. To go on with its data, leave out --restore", l.dir)
 	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
 	case stale && self.TLS == nil:

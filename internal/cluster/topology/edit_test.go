@@ -54,3 +54,17 @@ func TestOnlyANewRouterMayWaitForAPort(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyADrainedMachineCanBeDeleted(t *testing.T) {
+	text, err := Plan([]byte("machines:\n- a\n- b\n- c\n- {name: d}\n"), Drain("d"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	without := strings.Replace(string(text), "  - {name: d, runs: nothing}\n", "", 1)
+	if planned, err := Plan([]byte(without)); err != nil || strings.Contains(string(planned), "host/d") {
+		t.Errorf("the drained machine has not left (%v):\n%s", err, planned)
+	}
+	if _, err := Parse([]byte(strings.Replace(without, "- c\n", "- e\n", 1))); err == nil || !strings.Contains(err.Error(), "drain or replace") {
+		t.Errorf("a machine with replicas was deleted: %v", err)
+	}
+}

@@ -101,7 +101,7 @@ func (c *Cluster) withEditionsOf(running *Cluster) (*Cluster, error) {
 		stripes := len(shard.WantedStripes())
 		speltOut := slices.ContainsFunc(f.Shards, func(e shardEntry) bool { return e.Name == shard.Name && e.Stripes > 0 })
 		if has := len(old.WantedStripes()); stripes != has && !speltOut {
-			return nil, fmt.Errorf("%s has %d stripes, and the file's `placement` has %d: give the shard `stripes`", shard.Name, has, stripes)
+			return nil, fmt.Errorf("%s has %d stripes, and the file's `placement` has %d: give the shard `stripes`, or start from the current file", shard.Name, has, stripes)
 		}
 		edition, out, err := running.editionsFor(old, stripes)
 		if err != nil {

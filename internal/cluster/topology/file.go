@@ -142,8 +142,10 @@ var decoderWords = []struct {
 	{regexp.MustCompile(`^([^l])`), "line 1: $1"}, // the scanner leaves the first line's number out
 	{regexp.MustCompile(`found character that cannot start any token`), "found a tab or a stray symbol: indent with spaces, and quote odd text"},
 	{regexp.MustCompile(`mapping values are not allowed in this context`), "unexpected colon: check the indentation, and that a plain space follows each colon, here and on the line before"},
+	{regexp.MustCompile(`did not find expected '-' indicator`), "in the list that follows, a line is indented wrongly or lacks its dash"},
 	{regexp.MustCompile("cannot unmarshal !!str (`\\d+`) into u?int\\d*"), "the number $1 must not be in quotes"},
-	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown setting "$1"`},
+	{regexp.MustCompile(`cannot unmarshal !!map into \[\]\S+`), "found settings where a list belongs: begin each entry with a dash"},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into trust\.Config`), "found ${1}where settings such as {dir: certs} belong"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into time\.Duration`), "found ${1}where a duration such as 30s belongs"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into u?int\d*`), "found ${1}where a whole number belongs"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into bool`), "found ${1}where true or false belongs"},
@@ -177,7 +179,7 @@ func decode(text []byte, by author) (*source, error) {
 		err = s.checkBlanks()
 	}
 	if err != nil {
-		message := err.Error()
+		message := unknownSetting.ReplaceAllStringFunc(err.Error(), listKnownSettings)
 		for _, words := range decoderWords {
 			message = words.pattern.ReplaceAllString(message, words.with)
 		}

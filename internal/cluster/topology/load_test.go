@@ -69,6 +69,17 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		"admission:\n  rules:\n  - deny: true\n  - level: nope":               "line 4: admission rule 2",
 		"admission:\n  rules:\n  - {identity: guest, deny: true}":             "line 3: without `tls`",
 
+		"heal-after: 5m":                               `line 1: unknown setting "heal-after": the settings here are name, port, nodes,`,
+		"machines: [{name: a, ip: b}]":                 `line 1: unknown setting "ip": the settings here are name, address,`,
+		"shards: [{name: pods, size: 1}]":              `line 1: unknown setting "size": the settings here are name, class,`,
+		"lanes: [{shard: pods}]":                       `line 1: unknown setting "shard": the settings here are name, shards,`,
+		"tls: {cacert: a}":                             `line 1: unknown setting "cacert": the settings here are dir,`,
+		"admission: {rules: [{user: a}]}":              `line 1: unknown setting "user": the settings here are identity,`,
+		"tls: true":                                    "line 1: found `true` where settings such as {dir: certs} belong",
+		"shards:\n  events: {stripes: 3}":              "line 2: found settings where a list belongs",
+		"machines:\n - name: a\n address: b":           "line 1: in the list that follows, a line is indented wrongly",
+		"shards: [events]\nplacement: {pods-1: local}": "line 2: the cluster has no replica, router or router port named \"pods-1\": a `shards` list replaces",
+
 		"admission:\n  rules:\n  - deny: true\n    identity:":  "line 4: `identity` is blank",
 		"admission:\n  rules:\n  - {prefix: '', level: high}":  "line 3: `prefix` is blank",
 		"admission:\n  rules:\n  - {verbs: [], deny: true}":    "line 3: `verbs` is blank",

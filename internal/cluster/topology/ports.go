@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -25,7 +26,7 @@ func (b *builder) readPins() (map[string]pin, error) {
 	pins := map[string]pin{}
 	for _, name := range slices.Sorted(maps.Keys(b.Placement)) {
 		p, err := b.readPin(path{"placement", name}, name, b.Placement[name])
-		if b.isSurplus(name) || b.isOfNoStripe(name) || b.loose[name] != "" {
+		if b.isSurplus(name) || b.isOfNoStripe(name) || b.isOfNoMachine(name) || b.loose[name] != "" {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -37,11 +38,18 @@ func (b *builder) readPins() (map[string]pin, error) {
 	return pins, nil
 }
 
+// isOfNoMachine reports whether an entry is the supervisor's of a machine that has been deleted from the file.
+// That is all that a drained machine has, so it can leave without an edit of the placement.
+func (b *builder) isOfNoMachine(name string) bool {
+	machine, _, _ := strings.Cut(b.Placement[name], ":")
+	return b.cluster.machines[machine] == nil && name == hostListener(machine)
+}
+
 func (b *builder) readPin(at path, name, place string) (pin, error) {
 	machine, port, hasPort := strings.Cut(place, ":")
 	p := pin{machine: b.cluster.machines[machine]}
 	if p.machine == nil {
-		return p, b.errorf(at, "%q is placed on %q, which is not in machines", name, machine)
+		return p, b.errorf(at, "%q is placed on %q, which is not in machines: drain or replace a machine before you delete it", name, machine)
 	}
 	if hasPort {
 		n, err := strconv.ParseUint(port, 10, 16)
@@ -163,7 +171,11 @@ func (b *builder) assignPorts(pins map[string]pin) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(pins)) {
 		if placement[name] == "" {
-			return b.errorf(path{"placement", name}, "the cluster has no replica, router or router port named %q", name)
+			err := b.errorf(path{"placement", name}, "the cluster has no replica, router or router port named %q", name)
+			if shard, _, _ := strings.Cut(name, "-"); standardResources[shard] != "" && b.cluster.Shard(shard) == nil {
+				return fmt.Errorf("%w: a `shards` list replaces the standard one, so it must name %s too", err, shard)
+			}
+			return err
 		}
 	}
 	b.cluster.file = b.file
