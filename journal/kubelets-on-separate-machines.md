@@ -73,3 +73,21 @@ The drill does not time renewals during registration. So either those stalled, o
 
 **Which of those two was it?** No machine of ours holds 60,000 connections with their watches, so only the full size can say. The drill now times renewals during registration, and the controller manager logs each watch that it starts.
 The same cores are cut into 24 gateways and 24 machines of nodes, of 4 cores each, so that no tunnel is full. That also says how much of the 283 ms was the tunnels'.
+
+**It was neither.** Each row is one run of 15a67c4c. No renewal failed, and the slowest during registration took 1.6 s.
+
+| The controller manager | Nodes marked | Stored/s | Lease p50; p99 | Nodes sent late, p99 |
+|---|--:|--:|---|--:|
+| As it comes | **641** | 142,400 | 29 ms; 573 ms | 96 ms |
+| With `WatchListClient=false` | 0 | 147,000 | 28 ms; 436 ms | 82 ms |
+
+1. The apiserver ended the controller's watch of Leases ten times a second, each time because 100 changes were waiting. The controller resumed at once, and lost nothing.
+2. One watch was ended before its first change. A reflector takes that for an error, and lists again.
+3. In 1.34 it lists by a watch that begins with every object. While the apiserver sent those, 100 more changes arrived, so it ended that watch too, after about 3,500 Leases.
+4. The reflector began again at once, and went on doing so to the end of its log. The controller saw no further renewal, and began to mark nodes 29 s later.
+
+So the count of 321 had only said how long the drill ran: the controller would have marked every node. With plain lists it listed once more, in 2.4 s.
+I had spent my guesses on our own code, and one line of the controller's log would have saved them.
+
+The tunnels were not the p99's cause either. At 35 to 55% of a core they gave a worse tail, since more machines include more bad ones: hosts withheld up to 60% from single machines.
+In the second run the 24 parts' own p99s ranged from 75 to 1,012 ms. The gateway whose metrics I kept had answered 99.3% of its Lease calls within 100 ms.
