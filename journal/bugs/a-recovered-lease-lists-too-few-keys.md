@@ -4,7 +4,7 @@
 
 **How it showed.** The default shard is recovered from a log that lacks the record of a lease's copy. For a second, TimeToLive on the unified port lists the lease without its keys in the other shard.
 
-**Cause.** The listing asks only the shards that are on record. An audit mends the record after a recovery. A Revoke waited for that audit, and a listing did not. The tester saw it with stripes, but it takes none: with the holder paused it shows every time.
+**Cause.** The listing asks only the shards that are on record. An audit mends the record after a recovery. A Revoke waited for that audit, and a listing did not. The independent check showed it with stripes, but it takes none: with the holder paused it shows every time.
 
 **Fix.** A TimeToLive with keys reads the lease, waits for the audits, reads the record, and at the end reads the lease again. It starts over if the shard's epoch has changed between those two reads.
 

@@ -8,7 +8,7 @@
 And entries that were not committed kept a lost segment in use.
 
 **Fix.** Whoever waits to save a snapshot wakes the applier. A snapshot is saved again if its file or the last segment is lost. The entries after it are written again from the cache.
-The first two alone were tried, and the tester's case still failed: its replica had entries that no snapshot could cover.
+The first two alone were tried, and the independent check's case still failed: its replica had entries that no snapshot could cover.
 
 **Test.** `TestAReplicaWithoutAQuorumReplacesItsLostFiles`.
 

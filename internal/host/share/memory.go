@@ -1,4 +1,11 @@
 // Package share divides a machine's memory and cores among its processes, by their classes.
+//
+// A shard that has no budget in the cluster file gets a share of its most crowded machine:
+//
+//  1. Take 92% of the memory, less 256 MiB for each process.
+//  2. Divide by 1.3, the memory that a stored byte takes, and subtract the budgets that the file sets, with their history.
+//  3. Share the rest by weight. A replica of pods has 41 for its keys and 4 for its history, and a bulk one 34 and 2.
+//     One of nodes or of a critical shard has 3 and 1.5, and any other 9 and 1.5. A router has 2.
 package share
 
 import (
