@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,30 +144,28 @@ func (p *Pool) call(ctx context.Context, method string, request proto.Message, r
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
+// callOnce uses a stream, since a page of a list needs a stock client's window, and memory that is used again.
 func (p *Pool) callOnce(ctx context.Context, method string, body []byte, read func([]byte) error) error {
-	type answer struct {
-		reply *[]byte
-		err   error
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stream, err := p.newStream(ctx, method)
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
 	}
-	answered := make(chan answer, 1)
-	done := func(reply []byte, st *status.Status) {
-		kept := replies.Get().(*[]byte)
-		*kept = append((*kept)[:0], reply...)
-		answered <- answer{kept, st.Err()}
+	defer stream.Close()
+	reply := replies.Get().(*[]byte)
+	defer replies.Put(reply)
+	stream.Reuse(*reply)
+	stream.Widen()
+	_ = stream.Send(body) // Recv says why it failed
+	stream.CloseSend()
+	if *reply, err = stream.Recv(); err == nil {
+		err = stream.Wait()
 	}
-	if conn := p.conn(); conn == nil || !conn.Go(method, body, callTimeout, done) {
-		return status.Error(codes.Unavailable, noConnection)
+	if !errors.Is(err, io.EOF) {
+		return err
 	}
-	select {
-	case a := <-answered:
-		defer replies.Put(a.reply)
-		if a.err != nil {
-			return a.err
-		}
-		return read(*a.reply)
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return read(*reply)
 }
 
 // newStream opens a stream on the next connection.
