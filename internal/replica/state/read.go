@@ -349,7 +349,7 @@ func (x *execution) appendEvent(v *mvcc.Version, withPrev bool) (size int) {
 	if withPrev {
 		if old := x.replaced(v); old != nil {
 			if prev = new(old.KeyValue()); x.askerTakesEdits {
-				edits = x.editsOf(v, old)
+				edits = x.editsOf(v, old, true)
 			}
 			x.fitToAsker(&x.plain[1], prev)
 		}
