@@ -75,7 +75,7 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 	// A request for no changes at all still tells the revision and how far it is compacted.
 	body := shardapi.ChangesRequest{From: math.MaxInt64}.Append(nil)
 	for {
-		reply := h.options.Source.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: body, Linearizable: true})
+		reply, _ := h.options.Source.Borrow(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: body, Linearizable: true})
 		if c, err := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && err == nil {
 			b.revision, b.compacted = reply.Revision, c.Compacted
 			if b.movedOut, err = h.movedOut(ctx, c.Compacted); err == nil && h.options.EndStale != nil {

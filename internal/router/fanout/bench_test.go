@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -20,16 +21,16 @@ type tap chan shardapi.Changes
 
 func (tap) View() shardclient.View { return shardclient.View{} }
 
-func (t tap) Read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+func (t tap) Borrow(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	c := shardapi.Changes{Through: 1}
 	if request, _ := shardapi.ParseChangesRequest(read.Body); request.Wait > 0 {
 		select {
 		case c = <-t:
 		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return shardapi.Reply{Code: shardapi.NoLeader}, nil
 		}
 	}
-	return shardapi.Reply{Revision: c.Through, Body: c.Append(nil)}
+	return shardapi.Reply{Revision: c.Through, Body: c.Append(nil)}, nil
 }
 
 // A sink is a stream that reports each response and discards it.

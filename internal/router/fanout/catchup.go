@@ -25,6 +25,7 @@ const (
 type loan struct {
 	trail
 	through int64
+	ahead   *chase // which has read it, until a watcher comes
 }
 
 func (l *loan) holds(next int64) bool { return l.since <= next && next <= l.through }
@@ -46,10 +47,28 @@ func (in *interest) loanFor(next int64) *loan {
 func (l *loan) lend(w *watcher) bool {
 	if len(l.runs) == 0 {
 		w.next = l.through + 1
-	} else if in := l.of; len(in.loans) == 0 || in.loans[len(in.loans)-1] != l {
+	}
+	l.offer()
+	return len(l.runs) > 0
+}
+
+// offer puts a loan that has events where its interest's watchers find it.
+func (l *loan) offer() {
+	if in := l.of; len(l.runs) > 0 && (len(in.loans) == 0 || in.loans[len(in.loans)-1] != l) {
 		in.loans = append(in.loans[max(0, len(in.loans)+1-maxLoans):], l)
 	}
-	return len(l.runs) > 0
+}
+
+// lagLocked has a watcher wait for a read.
+func (h *Hub) lagLocked(w *watcher) {
+	w.place = lagging
+	if c := h.chaseAtLocked(w.interest, w.next); c != nil {
+		c.waiting = append(c.waiting, w)
+		c.wanted.send()
+		return
+	}
+	h.lagging = append(h.lagging, w)
+	h.catchUpWork.send()
 }
 
 // catchUp serves a round of lagging watchers with one read. It reports false if there are none.
@@ -93,7 +112,7 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 	} else if c.lost != 0 {
 		kept = h.firstKept(ctx, h.cursorsOf(r.watchers), c.lost, r.head)
 	}
-	wake(h.endRound(r, c, kept, loans), 0)
+	wake(h.endRound(ctx, r, c, kept, loans), 0)
 }
 
 func (h *Hub) cursorsOf(watchers []*watcher) (cursors []int64) {
@@ -121,6 +140,10 @@ func (h *Hub) firstKept(ctx context.Context, cursors []int64, compacted, minRevi
 // readLoans reads one page of the changes to these interests, from a replica that has
 // reached minRevision. If the read fails, the loans hold nothing.
 func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRevision int64) (changes, map[*interest]*loan) {
+	return h.readLoansWith(ctx, interests, from, shardclient.Read{MinRevision: minRevision, Bulk: true}, 0)
+}
+
+func (h *Hub) readLoansWith(ctx context.Context, interests []*interest, from int64, read shardclient.Read, leastPageBytes int) (changes, map[*interest]*loan) {
 	loans := make(map[*interest]*loan)
 	request := shardapi.ChangesRequest{From: from}
 	var spans []span
@@ -139,15 +162,8 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 		}
 	}
 	request.Ranges = coverOf(spans).ranges()
-	request.MaxBytes = h.pageBytes(len(request.Ranges))
-	read := shardclient.Read{MinRevision: minRevision, Bulk: true}
-	if len(loans) == 1 {
-		read.Fed = h.beginChase(interests[0], from)
-	}
+	request.MaxBytes = max(h.pageBytes(len(request.Ranges)), leastPageBytes)
 	c, _ := h.readChanges(ctx, read, request)
-	if read.Fed != nil {
-		h.endChase(interests[0], read.Fed, c.through)
-	}
 	if c.page != nil {
 		threads.WidenFor(len(c.page.events))
 	}
@@ -206,7 +222,7 @@ func (h *Hub) beginRound() (r round, served []*watcher) {
 }
 
 // endRound returns the watchers that the read has served, or ended since they are before kept. The rest keep their place in the queue.
-func (h *Hub) endRound(r round, c changes, kept int64, loans map[*interest]*loan) (served []*watcher) {
+func (h *Hub) endRound(ctx context.Context, r round, c changes, kept int64, loans map[*interest]*loan) (served []*watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var unserved []*watcher
@@ -229,6 +245,11 @@ func (h *Hub) endRound(r round, c changes, kept int64, loans map[*interest]*loan
 		h.stats.CatchUpBytes += int64(len(c.page.events))
 		if len(served) > 0 {
 			h.lent.add(c.page)
+		}
+		for _, l := range loans {
+			if slices.Contains(l.of.loans, l) {
+				h.beginChaseLocked(ctx, l)
+			}
 		}
 	}
 	return served

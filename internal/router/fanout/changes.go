@@ -30,12 +30,12 @@ type changes struct {
 // readChanges reports false, after a pause unless ctx has ended, if it got no answer.
 func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
 	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
-	reply := h.options.Source.Read(ctx, read)
+	reply, buffer := h.options.Source.Borrow(ctx, read)
 	if reply.Code == shardapi.Resend {
 		return changes{}, false // the source has paused already
 	}
 	if reply.Code != shardapi.NoLeader && reply.Code != shardapi.Refused {
-		c, err := parseChanges(reply, request.From)
+		c, err := parseChanges(reply, request.From, buffer.Recycle)
 		if err == nil {
 			return c, true
 		}
@@ -48,14 +48,14 @@ func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request sh
 	return changes{}, false
 }
 
-func parseChanges(reply shardapi.Reply, from int64) (changes, error) {
+func parseChanges(reply shardapi.Reply, from int64, recycle func()) (changes, error) {
 	switch reply.Code {
 	case shardapi.OK:
 		body, err := shardapi.ParseChanges(reply.Body)
 		if err != nil {
 			return changes{}, err
 		}
-		p, keys, err := newPage(reply, body.Events)
+		p, keys, err := newPage(reply, body.Events, recycle)
 		return changes{page: p, keys: keys, through: body.Through}, err
 	case shardapi.Compacted:
 		r := codec.NewReader(reply.Body)

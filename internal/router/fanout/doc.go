@@ -11,7 +11,8 @@
 // one step, deliver, whatever its lag. A cursor that the trail does not reach
 // joins a queue, and one catch-up read serves many queued cursors by lending
 // their interests older trails, or with the news that a revision is compacted.
-// While a flood makes the feed late, such reads also take quiet watchers past it.
+// An interest that has much to catch up on gets a chase, which reads ahead of its cursors.
+// While a flood makes the feed late, catch-up reads also take quiet watchers past it.
 //
 // Every read names the revision that it starts from and says which one it ran
 // through, so a change of replica, or one that lags, can only cost time.

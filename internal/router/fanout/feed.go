@@ -96,7 +96,7 @@ func (h *Hub) coverLocked(in *interest) {
 func (h *Hub) dropFromFeedLocked(in *interest) {
 	f := &h.feed
 	f.loose = true
-	delete(h.chases, in)
+	delete(h.deserted, in)
 	if in.name.prevKV {
 		f.prevInterests--
 	}
@@ -175,10 +175,9 @@ func (h *Hub) poll(ctx context.Context) bool {
 
 // takePartial dispatches a page that is not the poll's last.
 func (h *Hub) takePartial(p *poll, reply shardapi.Reply, recycle func()) {
-	c, err := parseChanges(reply, 0)
+	c, err := parseChanges(reply, 0, recycle)
 	h.update(p, c, func() []*watcher {
 		if err == nil {
-			c.page.recycle = recycle
 			return h.advanceLocked(p, c)
 		}
 		p.hurry() // its later pages would leave a gap, and a poll that does not wait reports the error
@@ -237,7 +236,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	for _, in := range p.unpolled {
 		skip(in)
 	}
-	for in := range h.chases {
+	for in := range h.deserted {
 		skip(in)
 	}
 	var found []*interest

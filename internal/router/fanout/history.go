@@ -39,8 +39,8 @@ type mark struct {
 }
 
 // newPage indexes a reply's events, and also returns the key of each.
-func newPage(reply shardapi.Reply, events []byte) (p *page, keys [][]byte, err error) {
-	p = &page{events: events}
+func newPage(reply shardapi.Reply, events []byte, recycle func()) (p *page, keys [][]byte, err error) {
+	p = &page{events: events, recycle: recycle}
 	for rest := events; len(rest) > 0; {
 		var e etcdwire.Event
 		if e, rest, err = etcdwire.NextEvent(rest); err != nil {

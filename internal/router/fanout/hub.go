@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -40,7 +41,7 @@ var errTooManyWatches = errors.New("keyspace: too many watches of this shard on 
 
 // A Source reads from a shard's replicas.
 type Source interface {
-	Read(context.Context, shardclient.Read) shardapi.Reply
+	Borrow(context.Context, shardclient.Read) (shardapi.Reply, *link.Buffer)
 	View() shardclient.View
 }
 
@@ -106,11 +107,12 @@ type Hub struct {
 	recent history
 	feed   feedState
 
-	lagging []*watcher // oldest first; may hold watchers that have since closed
-	passed  bool       // the last catch-up read did nothing for the oldest of them
-	lent    history
-	chases  map[*interest]*chase // of the deserted
-	stalls  map[*watcher]stall
+	lagging  []*watcher // oldest first; may hold watchers that have since closed
+	passed   bool       // the last catch-up read did nothing for the oldest of them
+	lent     history
+	chases   []*chase
+	deserted map[*interest]struct{}
+	stalls   map[*watcher]stall
 
 	unfed      []*barrier // read, and waiting for head to reach them; about ascending
 	needLeader map[*stream]struct{}
@@ -134,7 +136,7 @@ func NewHub(o Options) *Hub {
 		recent:       history{limit: o.HistoryBytes},
 		lent:         history{limit: o.HistoryBytes},
 		needLeader:   make(map[*stream]struct{}),
-		chases:       make(map[*interest]*chase),
+		deserted:     make(map[*interest]struct{}),
 		needPass:     make(map[*stream]struct{}),
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
@@ -167,6 +169,9 @@ func (h *Hub) Stats() Stats {
 	defer h.mu.Unlock()
 	stats := h.stats
 	stats.CatchingUp, stats.HistoryBytes = len(h.lagging), h.recent.bytes+h.lent.bytes
+	for _, c := range h.chases {
+		stats.CatchingUp += len(c.waiting)
+	}
 	if h.feedIsLateLocked() {
 		stats.FeedLag = h.due - h.head
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -144,7 +146,14 @@ func (s *testShard) View() shardclient.View {
 	return shardclient.View{LeaderlessFor: time.Since(s.leaderLost)}
 }
 
-func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+func (s *testShard) Borrow(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	reply := s.read(ctx, read)
+	room, buffer := link.Room(max(len(reply.Body), 2<<10)) // so that a page which is recycled too soon is overwritten
+	reply.Body = slices.Clip(append(room, reply.Body...))
+	return reply, buffer
+}
+
+func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Reply {
 	request, err := shardapi.ParseChangesRequest(read.Body)
 	if err != nil {
 		s.tb.Error(err)

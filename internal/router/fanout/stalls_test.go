@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -32,11 +33,11 @@ func (s *shardWithAStripe) Stalled(r shardapi.KeyRange) bool {
 	return s.down.Load() && string(r.Start) < "b"
 }
 
-func (s *shardWithAStripe) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+func (s *shardWithAStripe) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if request, _ := shardapi.ParseChangesRequest(q.Body); !q.Linearizable && slices.ContainsFunc(request.Ranges, s.Stalled) {
-		return shardapi.Reply{Code: shardapi.NoLeader}
+		return shardapi.Reply{Code: shardapi.NoLeader}, nil
 	}
-	return s.testShard.Read(ctx, q)
+	return s.testShard.Borrow(ctx, q)
 }
 
 func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {

@@ -74,13 +74,12 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	switch l := in.loanFor(w.next); {
 	case l != nil && (w.next < in.since || l.through > h.head):
 		t, through = &l.trail, l.through
+		l.touch()
 	case w.next >= in.since:
 	case w.next < w.lost:
 		return step{runs: runs, compacted: w.lost}
 	default:
-		w.place = lagging
-		h.lagging = append(h.lagging, w)
-		h.catchUpWork.send()
+		h.lagLocked(w)
 		return step{runs: runs, through: w.next - 1, place: lagging}
 	}
 

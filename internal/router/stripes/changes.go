@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -26,7 +27,8 @@ type tail struct {
 	client  *Client
 	request shardapi.ChangesRequest // From is the first revision that has not been handed out
 	bulk    bool
-	holds   bool // its sources hold values
+	holds   bool        // its sources hold values
+	forFeed atomic.Bool // as its latest read was
 	stop    context.CancelFunc
 	expiry  *time.Timer
 	news    signal
@@ -36,6 +38,8 @@ type tail struct {
 	mu       sync.Mutex
 	frontier shardapi.Frontier // zero until the first is known
 	sources  []*source
+	// Each source reads aheadBytes ahead. That doubles with each page, since most reads of history are not continued.
+	aheadBytes, mostAheadBytes int
 }
 
 type signal chan struct{}
@@ -60,23 +64,24 @@ func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi
 }
 
 // readChanges returns as soon as it has events, unless the request follows and the read takes partial replies.
-func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.Reply {
+func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage {
 	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
 	if err != nil {
-		return malformed
+		return mergedPage{Reply: malformed}
 	}
 	if q.Linearizable {
 		f, reply := c.readFrontier(ctx, q)
 		if q.MinRevision = f.Revision; reply.Code != shardapi.OK {
-			return reply
+			return mergedPage{Reply: reply}
 		} else if request.From > f.Revision && request.Wait == 0 {
-			return shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}
+			return mergedPage{Reply: shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}}
 		}
 	}
 	t := c.resting.take(request, q)
 	if t == nil {
 		t = c.newTail(request, q)
 	}
+	t.forFeed.Store(q.ForFeed)
 	reply := t.follow(ctx, request, q)
 	over := q.Bulk && t.request.From > q.MinRevision
 	if reply.Code == shardapi.OK && !over || reply.Code == shardapi.NoLeader || reply.Code == shardapi.ResponseTooLarge {
@@ -88,11 +93,11 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 }
 
 // follow is await, but passes on pages of events as partial replies for as long as the request waits.
-func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) shardapi.Reply {
+func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) mergedPage {
 	for deadline := time.Now().Add(request.Wait); ; {
 		page := t.await(ctx, request, q.MinRevision)
 		if request.Wait = time.Until(deadline); !page.hasEvents || !request.Follow || q.Partial == nil || request.Wait <= 0 || ctx.Err() != nil {
-			return page.Reply
+			return page
 		}
 		q.Partial(page.Reply, page.buffer.Recycle)
 	}
@@ -159,7 +164,7 @@ func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
 func (t *tail) handOut(through int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.request.From = max(t.request.From, through+1)
+	t.request.From, t.aheadBytes = max(t.request.From, through+1), min(2*t.aheadBytes, t.mostAheadBytes)
 	for _, l := range t.sources {
 		l.dropThrough(through)
 	}

@@ -248,7 +248,8 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		stripe, code := c.stripeOf(q.Op, q.Body)
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpChanges:
-		return c.readChanges(ctx, q), nil
+		page := c.readChanges(ctx, q)
+		return page.Reply, page.buffer
 	case shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive:
 		return c.timeToLive(ctx, q), nil
 	case shardapi.OpHashKV:

@@ -74,7 +74,8 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 		}
 	}
 	request.Wait, request.Follow, request.RevisionBytes = 0, false, maxWholeBytes/max(len(t.sources), 1)
-	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.sources), 1), leastSourceBytes)), 1)
+	t.mostAheadBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.sources), 1), leastSourceBytes)), 1)
+	t.aheadBytes = max(min(request.MaxBytes, t.mostAheadBytes), 1)
 	for _, l := range t.sources {
 		go t.fill(ctx, l, request, q.Fed.Part(len(t.sources)))
 	}
@@ -143,10 +144,10 @@ func (l *source) dropThrough(revision int64) {
 // fill reads a stripe whenever it is known to have changed, and its source has room.
 func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest, values *held.Fed) {
 	for ctx.Err() == nil {
-		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk, Fed: values}
+		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk, ForFeed: t.forFeed.Load(), Fed: values}
 		t.mu.Lock()
-		if len(l.dues) > 0 && l.bytes < request.MaxBytes {
-			request.From, q.MinRevision = l.through+1, l.dues[0].last
+		if len(l.dues) > 0 && l.bytes < t.aheadBytes {
+			request.From, request.MaxBytes, q.MinRevision = l.through+1, t.aheadBytes, l.dues[0].last
 			q.Body = request.Append(nil)
 		}
 		t.mu.Unlock()

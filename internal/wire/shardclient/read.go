@@ -24,6 +24,8 @@ type Read struct {
 	MinRevision  int64
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
+	// A bulk read ForFeed stands in for a feed. It is paced as one, or it would never gain on the writes.
+	ForFeed bool
 	// A Settled read has its revision from the ordering group, so a follower's answer is as good as the leader's.
 	Settled bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.

@@ -40,7 +40,7 @@ func (ls *readLines) pick(full int32) *readLine {
 
 func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 	switch {
-	case q.Bulk && q.Fed != nil: // it stands in for the feed, and would never gain on the writes if it gave way to them
+	case q.ForFeed:
 		return &r.chase, link.Feed
 	case q.Bulk:
 		return r.bulk.pick(1), link.Bulk
