@@ -31,6 +31,7 @@ type query struct {
 	claim
 	op     etcdwire.Op
 	pieces []topology.Piece // only if it spans shards
+	pinned bool             // its revision is known to exist
 	large  bool             // it is of one key, whose value is known to be so
 }
 
@@ -105,11 +106,11 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		return nil
 	}
 	q.serveRead(call, q.pool(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
-		r, err := q.collect(ctx, room)
+		c, err := q.collectPage(ctx, room)
 		if q.op.Revision <= 0 && outcomeOf(err).code == shardapi.Compacted {
 			err = errStartAgain // the client asked for the current revision, so it must not hear that one was compacted
 		}
-		return r, err
+		return response{parts: append([][]byte{q.summary(c.totals)}, c.kvs...)}, err
 	})
 	return nil
 }
@@ -130,26 +131,30 @@ func (q *query) serveOnePage(call *rpc.Call) {
 	})
 }
 
-// collect reads the whole range into one response.
-func (q *query) collect(ctx context.Context, room *room) (response, error) {
-	scan, parts, held := q.scan(room), make([][]byte, 1, 2), 0
-	for {
+// A collected range is RangeResponse's kvs field, in parts, and its totals.
+type collected struct {
+	kvs [][]byte
+	totals
+}
+
+// collect reads the whole range.
+func (q *query) collect(ctx context.Context, room *room, mostBytes int) (c collected, _ error) {
+	for scan, held := q.scan(room), 0; ; {
 		kvs, buffer, err := scan.next(ctx)
 		if err != nil {
-			return response{}, err
+			return collected{}, err
 		}
 		room.keep(buffer)
-		if parts, held = append(parts, kvs), held+len(kvs); held > maxResponseBytes {
-			return response{}, outcome{code: shardapi.ResponseTooLarge}
+		if c.kvs, held = append(c.kvs, kvs), held+len(kvs); held > mostBytes {
+			return collected{}, outcome{code: shardapi.ResponseTooLarge}
 		}
 		room.hold(held + scan.aheadBytes())
-		if t := scan.totals(); t.done {
-			parts[0] = q.summary(t)
-			return response{parts: parts}, nil
+		if c.totals = scan.totals(); c.done {
+			return c, nil
 		}
 		if !scan.readAhead(ctx, room.pass) {
 			if err := room.grow(ctx, q.stepBytes()); err != nil {
-				return response{}, err
+				return collected{}, err
 			}
 		}
 	}

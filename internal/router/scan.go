@@ -38,7 +38,7 @@ func (q *query) scan(room *room) scan {
 	if q.pieces != nil {
 		return newMerge(q, room)
 	}
-	c := cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small()}
+	c := cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small(), pinned: q.pinned}
 	if c.bulk && stripes.Count(q.shard.client) > 0 {
 		return &stripedScan{whole: c}
 	}

@@ -65,6 +65,7 @@ type shard struct {
 	pageReads chan struct{}      // a token for each in flight
 	flowPages [256]chan struct{} // the same for each flow, by its hash
 	lists     *readroom.Pool
+	nextPages nextPages
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
@@ -98,6 +99,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		*kind = newGetTurns(turns, len(of.Stripes))
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
+	s.nextPages = nextPages{byRequest: map[string]*nextPage{}, spareBytes: int(r.historyBytes)}
 	s.writeReplies = readroom.NewPool(writeReplyBytes)
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)

@@ -25,8 +25,9 @@ const listTrip = time.Millisecond
 // A listedStripe answers ranges that have no end, after a round trip.
 type listedStripe struct {
 	stripes.Shard
-	kvs  []etcdwire.KeyValue
-	sent *atomic.Int64
+	kvs       []etcdwire.KeyValue
+	sent      *atomic.Int64
+	compacted *atomic.Bool
 }
 
 func (*listedStripe) View() shardclient.View { return shardclient.View{} }
@@ -44,7 +45,13 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 	op := request.Ops[0]
 	first, _ := slices.BinarySearchFunc(s.kvs, op.Key, func(kv etcdwire.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
 	page := shardapi.Page{Count: int64(len(s.kvs) - first)}
+	if s.compacted.Load() {
+		return shardapi.Reply{Code: shardapi.Compacted}, nil
+	}
 	for _, kv := range s.kvs[first:] {
+		if op.CountOnly {
+			break
+		}
 		if page.More = page.Items == op.Limit; page.More {
 			break
 		} else if page.Items > 0 && len(page.KVs)+kv.FieldSize() > shardapi.PageBytes {
@@ -60,9 +67,10 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 
 type stripedList struct {
 	*testing.T
-	kvs   []etcdwire.KeyValue
-	shard *shard
-	sent  atomic.Int64
+	kvs       []etcdwire.KeyValue
+	shard     *shard
+	sent      atomic.Int64
+	compacted atomic.Bool
 }
 
 func newStripedList(t *testing.T, keys int, size func() int) *stripedList {
@@ -80,7 +88,7 @@ func (l *stripedList) deal(count int) {
 	synctest.Wait()
 	groups := make([]stripes.Shard, count)
 	for number := range groups {
-		groups[number] = &listedStripe{sent: &l.sent, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
+		groups[number] = &listedStripe{sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
 	l.shard.client = stripes.New(&listedStripe{}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)

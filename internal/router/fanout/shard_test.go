@@ -35,6 +35,7 @@ type testShard struct {
 	maxReply   int                       // if set, stands in for the store's far larger limit
 	feedPause  time.Duration             // added to each of the feed's pages that has events
 	bytePause  time.Duration             // added to a catch-up read for each byte that it brings
+	bulkTrip   time.Duration             // added to each such read
 	requests   []shardapi.ChangesRequest // but for barriers
 }
 
@@ -171,7 +172,7 @@ func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Re
 	}
 	var gap, bytePause time.Duration
 	if read.Bulk {
-		bytePause = s.bytePause
+		bytePause, gap = s.bytePause, s.bulkTrip
 	} else if !read.Linearizable {
 		gap = s.feedPause
 	}
