@@ -105,6 +105,7 @@ type unpacker struct {
 	omitting        etcdwire.KeyValue
 	omitted         int       // bytes of the reply
 	plain           [2][]byte // room for a value and for the one that it replaced
+	forLink         []byte    // and for one that packForLink has packed
 	damaged         bool      // a value did not unpack, so the reply must not be sent
 }
 
@@ -149,6 +150,20 @@ func (x *execution) omitHeld(kv *etcdwire.KeyValue, previous bool) {
 	saved := len(kv.Value) - len(x.omitting.Value)
 	*kv, x.omitting, x.omitted = x.omitting, etcdwire.KeyValue{}, x.omitted+saved
 	x.reader.Copied(saved)
+}
+
+// packForLink packs a large value that was stored before the shard had a dictionary, if it is to cross a link.
+func (x *execution) packForLink(kv *etcdwire.KeyValue) {
+	const leastBytes, packCost = 2 << 10, 2 * unpackCost
+	if x.omit == nil || kv.Packed || kv.Held || len(kv.Value) < leastBytes {
+		return
+	}
+	if d := x.store.Dictionaries().Find(x.store.stats.Load().Dictionary); d != nil && slices.Contains(x.askerHolds, d.ID()) {
+		x.reader.Copied(packCost * len(kv.Value))
+		if x.forLink, kv.Packed = d.Pack(x.forLink[:0], kv.Key, kv.Value); kv.Packed {
+			kv.Value = x.forLink
+		}
+	}
 }
 
 // secretsSegment is in the key of every Kubernetes Secret, whatever the apiserver's prefix.

@@ -358,7 +358,9 @@ func (x *execution) appendEvent(v *mvcc.Version, withPrev bool) (size int) {
 	x.fitToAsker(&x.plain[0], &kv)
 	size = etcdwire.PlainEventSize(&kv, prev)
 	if x.omitHeld(&kv, false); prev != nil {
-		x.omitHeld(prev, true)
+		if x.omitHeld(prev, true); kv.Packed || v.Deleted() {
+			x.packForLink(prev)
+		}
 	}
 	if x.askerIsBrief {
 		x.out = x.brief.Append(x.out, &kv, prev, edits)
