@@ -189,34 +189,3 @@ func (in *intake) measureGrowth(g *quota.Growth, put *etcdwire.Op, creates bool)
 	g.Bytes -= g.Replaces
 	g.PlainBytes = int64(len(put.Key)+etcdwire.PlainSize(put.Value, put.Packed)) + state.KeyOverheadBytes - g.ReplacesPlain
 }
-
-// historyLimits returns the age and size past which history should be compacted.
-func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64) {
-	const (
-		freedWithin = 6 // seconds, from a write to the end of its compaction's grace
-		leastAge    = 2 * time.Second
-		// A flood fills its share in a few seconds. It may take spare memory for this much, so that a watch outlasts
-		// its router's restart. Any longer would rule out lean snapshots.
-		floodHistoryAge = leanHistoryAge * 4 / 5
-		// Short of a flood it may take it for the five minutes that Kubernetes' clients count on. A compaction for size leaves seven eighths.
-		calmHistoryAge = 6 * time.Minute
-	)
-	stats := store.Stats()
-	age, bytes = c.self.Shard.HistoryAge, c.Share().HistoryBytes
-	if spare := max(0, c.Share().BudgetBytes-stats.Used()); c.self.Shard.Class.Policy().HistoryTakesSpare {
-		bytes += spare
-	} else if latest := store.RetiredIn(floodHistoryAge); latest < calmLogBytes*int64(floodHistoryAge/time.Second) {
-		bytes = min(bytes+spare, max(bytes, store.RetiredIn(calmHistoryAge)))
-	} else if c.self.Shard.Class.Policy().Floods {
-		bytes = min(bytes+spare, max(bytes, latest))
-	}
-	ceiling := c.historyCeiling(stats)
-	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredIn(time.Second)), c.Share().HistoryBytes/8)
-	if store.Orders() {
-		bytes = 0 // the keys that it may have dropped must not cost the stripes their history
-	}
-	if c.account.disks.shard().tight() {
-		age = max(min(age, stats.HistoryAge*3/4), leastAge) // so that the next snapshot can do without it
-	}
-	return age, bytes
-}

@@ -12,6 +12,8 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/codec"
 )
 
@@ -32,6 +34,8 @@ type diskReserve struct {
 	quiet int64 // how far below the floor quiet writers may take this replica
 	mates int64 // the replicas of its shard that share the disk, itself included
 	saved int64 // the free space that a snapshot must leave
+
+	keepsHistory bool // as far as it can, when the disk is tight
 }
 
 // reserveDisk returns the space that a replica must leave free. Unless the replica is critical, it also
@@ -49,6 +53,7 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	}
 	policy := self.Shard.Class.Policy()
 	r.quiet, r.floor = reserved/4/r.mates, int64(float64(reserved)*policy.DiskLeft)
+	r.keepsHistory = policy.HistoryTakesSpare
 	if policy.Protected {
 		return r, files, err
 	}
@@ -61,6 +66,7 @@ type diskRoom struct {
 	open     int64 // what its log may still add, with its reserve and its next snapshot set aside
 	freeable int64 // what a compaction and a snapshot would free
 	snapshot int64 // about the size of the next snapshot
+	history  int64 // what the disk can well afford to keep, and so is not freeable
 	stuck    bool  // it cannot save that snapshot, and so frees nothing
 }
 
@@ -87,7 +93,7 @@ func (r diskRoom) full() bool {
 func (r diskRoom) exhausted() bool { return r.open-r.snapshot <= spareLogBytes }
 
 func (r diskRoom) append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot), r.stuck)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot), r.history), r.stuck)
 }
 
 // A diskGauge measures the room on a replica's disk, which depends on how its snapshots have lately fared.
@@ -105,21 +111,31 @@ func newDiskGauge(o *opening) *diskGauge {
 	return g
 }
 
-// measure returns the replica's room, and about the size of a snapshot of its keys alone.
-func (g *diskGauge) measure() (room diskRoom, keyBytes int64) {
+// measure returns the replica's room, and about the size of a snapshot once all that is freeable has gone.
+func (g *diskGauge) measure() (room diskRoom, keptBytes int64) {
 	stats, sizes := g.store.Load().Stats(), g.log.Sizes()
 	free, _ := g.files.Free(g.DataDir) // on an error, assume that nothing is free
+	room, keptBytes = roomWith((free-g.diskReserve.floor)/g.diskReserve.mates, stats, sizes, g.diskReserve.keepsHistory)
+	keyBytes := min(stats.Used(), keptBytes)
+	room.stuck = !g.saving.Load() && (free-g.diskReserve.saved < keyBytes || g.now()-time.Duration(g.hopefulAt.Load()) > freeWithin)
+	return room, keptBytes
+}
+
+// roomWith is measure for a replica that may take so many more bytes.
+func roomWith(free int64, stats state.Stats, sizes wal.Sizes, keepsHistory bool) (room diskRoom, keptBytes int64) {
+	// The files reach twice a snapshot's size, the next is written beside them, and busy writers must leave room for two.
+	const diskPerSnapshot = 5
+	if keepsHistory {
+		room.history = max(0, (free+sizes.Total)/diskPerSnapshot-stats.Used())
+	}
 	// A snapshot is no larger than the files that it replaces, unless writes have copied values.
 	replaced := sizes.Snapshot + sizes.SinceSnapshot
-	keyBytes = min(stats.Used(), replaced)
-	next := keyBytes
+	keptBytes, room.snapshot = min(stats.Used()+min(stats.HistoryBytes, room.history), replaced), min(stats.Used(), replaced)
 	if !leanPromises(stats) {
-		next = min(stats.Used()+stats.HistoryBytes, replaced)
+		room.snapshot = min(stats.Used()+stats.HistoryBytes, replaced)
 	}
-	return diskRoom{
-		open: (free-g.diskReserve.floor)/g.diskReserve.mates - next, freeable: sizes.Total - keyBytes + 2*(next-keyBytes), snapshot: next,
-		stuck: !g.saving.Load() && (free-g.diskReserve.saved < keyBytes || g.now()-time.Duration(g.hopefulAt.Load()) > freeWithin),
-	}, keyBytes
+	room.open, room.freeable = free-room.snapshot, sizes.Total-keptBytes+2*max(0, room.snapshot-keptBytes)
+	return room, keptBytes
 }
 
 // refresh measures the room, and remembers what that says of the disk.
@@ -161,7 +177,7 @@ func (c *core) shareDiskRoom() (short bool) {
 
 func (c *core) hearDiskRoom(from uint64, payload []byte) {
 	r := codec.NewReader(payload)
-	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int(), stuck: r.Bool()}); r.Err() == nil {
+	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int(), history: r.Int(), stuck: r.Bool()}); r.Err() == nil {
 		c.account.disks.note(from, room, c.now())
 	}
 }

@@ -13,6 +13,7 @@ type metrics struct {
 	sync, commit prometheus.Histogram
 	changesSent  prometheus.Counter
 	relayed      prometheus.Counter
+	historyCuts  *prometheus.CounterVec
 	archived     prometheus.Gauge
 }
 
@@ -44,6 +45,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return p.storeStats().Used() })
 	gauge("unpacked_bytes", "What used_bytes would be if no value were packed, as under encryption.", func() int64 { return p.storeStats().Unpacked() })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
+	gauge("history_seconds", "The age of the oldest revision that is not compacted.", func() int64 { return int64(p.storeStats().HistoryAge.Seconds()) })
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.Share().BudgetBytes })
 	gauge("disk_rate_bytes_per_second", "The rate to which writes to this disk are held for a critical log, or 0 if it has none.", diskRate)
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
@@ -63,6 +65,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	gauge("link_sent_bytes_per_second", "What this machine sends, for all its processes. Feeds move to where it is least.", func() int64 { return p.link.sentPerSecond(p.now()) })
 	return metrics{
 		archived:    factory.NewGauge(prometheus.GaugeOpts{Name: "archived_timestamp_seconds", Help: "The latest time to which a continuous backup has told this replica that it can restore the shard, or 0."}),
+		historyCuts: factory.NewCounterVec(prometheus.CounterOpts{Name: "history_cuts_total", Help: "Seconds in which history was due for compaction for want of memory, or of room on one of the group's disks."}, []string{"short_of"}),
 		changesSent: factory.NewCounter(prometheus.CounterOpts{Name: "changes_sent_bytes_total", Help: "Changes sent to routers for their watches."}),
 		relayed:     factory.NewCounter(prometheus.CounterOpts{Name: "relayed_entries_total", Help: "Entries that this leader had one follower pass on to another."}),
 		sync:        histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),

@@ -148,7 +148,7 @@ func (s *saver) snapshotDue() bool {
 	if !s.self.Shard.Class.Policy().Floods && sizes.SinceSnapshot > max(s.stagger(longLogBytes), sizes.Snapshot) {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
-	if room, keyBytes := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+keyBytes+keyBytes/4 &&
+	if room, kept := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+kept+kept/4 &&
 		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > 2*allowance) {
 		return true
 	}
