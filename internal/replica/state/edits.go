@@ -112,7 +112,10 @@ func (x *execution) editsOf(v, old *mvcc.Version, wait bool) []byte {
 	if c.revision == 0 {
 		c.revision, c.key = v.Mod, key
 		b.mu.Unlock()
-		from, to := x.unpack(&x.plain[1], prev.Key, prev.Value), x.unpack(&x.plain[0], kv.Key, kv.Value)
+		from, to := prev.Value, x.unpack(&x.plain[0], kv.Key, kv.Value)
+		if prev.Packed {
+			from = x.unpack(&x.plain[1], prev.Key, prev.Value)
+		}
 		var edits []byte
 		if !x.damaged {
 			edits = brief.Edits(from, to, len(kv.Value))

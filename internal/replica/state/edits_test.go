@@ -26,7 +26,11 @@ func TestFeedsShareEditsThatMakeTheSameEvents(t *testing.T) {
 				value[j] = 'x' + byte(random.IntN(2))
 			}
 		}
-		s.expect(s.apply(packed(putCommand(fmt.Sprint("pod", i%keys), value[:valueBytes-i], 0), d))[0], shardapi.OK)
+		put := putCommand(fmt.Sprint("pod", i%keys), value[:valueBytes-i], 0)
+		if i%23 != 0 {
+			put = packed(put, d)
+		}
+		s.expect(s.apply(put)[0], shardapi.OK)
 	}
 	ask := func(from int64) []byte {
 		return shardapi.ChangesRequest{From: from, Ranges: []shardapi.KeyRange{{}}, PrevKV: true, MaxBytes: 1 << 30}.Append(nil)

@@ -20,8 +20,8 @@ const (
 	idleAfter = 10 * time.Millisecond
 	// narrowLimit is the most interests for which the cover is worked out afresh when some have gone.
 	narrowLimit = 4096
-	// A page of floodEvents is a flood's, which can keep the feed's goroutine busy. Others then send it.
-	floodEvents = 128
+	// A page of floodEvents or floodBytes is a flood's, which can keep the feed's goroutine busy. Others then send it.
+	floodEvents, floodBytes = 128, 512 << 10
 )
 
 type feedState struct {
@@ -195,7 +195,7 @@ func (h *Hub) update(p *poll, c changes, change func() (woken []*watcher)) {
 	}
 	fed := h.takeFedLocked()
 	h.mu.Unlock()
-	if len(c.keys) < floodEvents {
+	if len(c.keys) == 0 || len(c.keys) < floodEvents && len(c.page.events) < floodBytes {
 		wake(woken, serveFor)
 	} else {
 		wake(woken, 0)

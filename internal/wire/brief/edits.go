@@ -25,8 +25,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // MayEdit reports whether a change of stored values suits Edits. Values that do not pack, as encrypted ones, share no bytes.
 func MayEdit(kv, prev *etcdwire.KeyValue) bool {
-	return kv.Packed && prev.Packed && len(kv.Value) >= leastEditedBytes && kv.Version == prev.Version+1 && kv.Version%wholeEvery != 0 &&
-		max(etcdwire.PlainSize(kv.Value, true), etcdwire.PlainSize(prev.Value, true)) <= math.MaxUint16
+	return kv.Packed && len(kv.Value) >= leastEditedBytes && kv.Version == prev.Version+1 && kv.Version%wholeEvery != 0 &&
+		max(etcdwire.PlainSize(kv.Value, true), etcdwire.PlainSize(prev.Value, prev.Packed)) <= math.MaxUint16
 }
 
 // Edits returns those that make a plain value of the previous one, or nil unless they halve its packed size.

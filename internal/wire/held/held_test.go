@@ -64,6 +64,9 @@ func (p *pair) write(first, keys, size int, own bool) {
 }
 
 func (p *pair) plain(kv etcdwire.KeyValue) []byte {
+	if !kv.Packed {
+		return kv.Value
+	}
 	value, err := p.set.Unpack(nil, kv.Key, kv.Value)
 	p.must(err)
 	return value
