@@ -71,3 +71,25 @@ One of these runs reported 1,914 wrong answers, which were my own doing. My scri
 ## With a machine for each apiserver
 
 The question: **when no client is short of CPU, are pod watches under 1 s late for ten minutes, and what cuts the pods' history?** It takes the 15 stores and 32 clients.
+
+A first run of 15a67c4c lasted 130 s, with no fault, and the apiservers listed again at 60 s. I released the machines when 19 of the 32 drills had ended, so the figures are theirs. No machine was short of CPU.
+
+| | Before the lists | The whole run |
+|---|--:|--:|
+| Lease p99; that of a bare round trip to its leader's machine | 37 ms; 21 ms | **224 ms**; 569 ms |
+| Event write p99 | 389 ms | 332 ms |
+| An apiserver's pod watch, p99 | **3.5 to 10 s** | 5 to 8 s, after its list |
+| Its lists | | **154 to 164 s,** begun again twice |
+
+- **Pod watches keep up once they are on the feed.** All their delay came from the job's first five seconds, in which they got 1,000 to 3,000 of 17,000 changes a second.
+- **The lists broke the lease promise.** The plan had put a follower of the default shard beside the lease leader, and it sent lists at 445 MB/s.
+  Pacing did not stop it. Each of its connections keeps 2 MB/s and three segments in flight, and takes a queue that outlasts its own cuts for another's. With 32 routers, each is right.
+
+| Option | Why not, or why |
+|---|---|
+| One rate for all of a machine's lists | It would cure the cause, but only these machines show the fault, and a control loop cannot be tuned in two runs |
+| The plan keeps every other shard off the lease machines | It puts node statuses beside the flood, leaves a third of the memory unused, and does nothing for smaller clusters |
+| Lists avoid every machine with a lease replica | One replica of the default shard would have sent them all |
+| **Lists avoid the machine that leads the leases, and their own shard's leader takes that share** | As many links carry them as before. The lease leader has a majority without its two busiest followers |
+
+Replicas learn of that machine through memory that they share, so the rule follows a failover. That memory had been shared only by replicas on one file system, though the manual advises a disk of their own for leases.

@@ -6,12 +6,19 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 const linkLoadEvery = 150 * time.Millisecond
 
+// criticalLeadLasts is far longer than an idle leader sleeps.
+const criticalLeadLasts = 3 * time.Second
+
 // A linkLoad measures how fast this machine sends, whichever process does. Routers choose by it where their feeds come from.
 type linkLoad struct {
+	shared *disk.Link
+
 	mu         sync.Mutex
 	measuredAt time.Duration
 	sent       procfs.NetDev
@@ -19,6 +26,15 @@ type linkLoad struct {
 
 	passedOn atomic.Int64 // bytes that this replica has relayed or fed since the last measurement
 	byOthers int64        // perSecond without those
+}
+
+// carriesCriticalLeader tells whether this replica leads a critical shard, and reports whether any on its machine does.
+func (l *linkLoad) carriesCriticalLeader(own bool) bool {
+	now := time.Now()
+	if own {
+		l.shared.CriticalLedAt.Store(now.UnixNano())
+	}
+	return now.Sub(time.Unix(0, l.shared.CriticalLedAt.Load())).Abs() < criticalLeadLasts
 }
 
 // sentPerSecond returns the recent rate of the busiest network device, in bytes, or 0 where there is no /proc.

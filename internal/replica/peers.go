@@ -71,7 +71,7 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 
 // pace has a connection give way according to what it carries.
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
-	need := (*netpace.Need)(c.diskPace.ForLink())
+	need := (*netpace.Need)(&c.link.shared.NeededAt)
 	switch policy := c.self.Shard.Class.Policy(); {
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare, need)

@@ -144,6 +144,9 @@ func newProcess(o Options) (*process, error) {
 	if p.diskPace, err = disk.OpenPace(paced); err != nil {
 		return nil, err
 	}
+	if p.link.shared, err = disk.OpenLink(o.RunDir); err != nil {
+		return nil, err
+	}
 	p.metrics = p.registerMetrics(p.diskPace.Rate)
 	if p.diskReserve, p.files, err = reserveDisk(p.files, o.DataDir, self, o.Cluster); err != nil {
 		return nil, err

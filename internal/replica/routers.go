@@ -186,6 +186,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	if c.role.suspended {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false
 	}
+	beacon.LinkCritical = c.link.carriesCriticalLeader(beacon.Serving && c.self.Shard.Class.Policy().Protected)
 	for r := range c.routers {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() && c.sharesFeeds() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)

@@ -9,8 +9,6 @@ import (
 // It lives in shared memory, so it holds only atomic words, and it recovers
 // from a process that dies between two stores or a clock that jumps.
 type bucket struct {
-	forLink atomic.Int64
-
 	estimator
 	provisioned atomic.Int64 // bytes a second that the operator says the disk has, or 0
 	paidAt      atomic.Int64 // when the bytes granted so far are paid for. Times are Unix nanoseconds
@@ -26,7 +24,7 @@ type bucket struct {
 
 const (
 	// bucketLayout is in the name of the shared file, which outlives a build. Raise it when a field changes.
-	bucketLayout = 6
+	bucketLayout = 7
 
 	windowLength = 100 * time.Millisecond
 	// Unused tokens accumulate for at most this long.

@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"sync/atomic"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"example.com/keyspace.git/internal/replica/faults"
 )
@@ -66,9 +63,6 @@ func OpenPace(o Options) (Pace, error) {
 // Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
 func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
 
-// ForLink returns a word of the shared memory, for the pacing of the link that the same replicas share.
-func (p Pace) ForLink() *atomic.Int64 { return &p.bucket.forLink }
-
 // Saturated reports whether the disk has lately been given more than it could take.
 func (p Pace) Saturated() bool { return p.bucket.capacity.Load() > 0 }
 
@@ -84,19 +78,12 @@ func (p Pace) Synced(took time.Duration, spared bool) {
 }
 
 // pacePath names the pace of the file system that holds dir.
-//
-// Where it can be, the file is in memory and only named after runDir: a store to
-// a mapped page of a file on disk can wait for the very disk that is busy.
 func pacePath(runDir, dir string) (string, error) {
 	info, err := os.Stat(dir)
 	if err != nil {
 		return "", err
 	}
-	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, bucketLayout)))
-	if HasVolatile {
-		path = VolatilePath(path, ".pace")
-	}
-	return path, err
+	return sharedPath(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, bucketLayout))
 }
 
 // RemovePace frees what ForReplica shares. Call it once every replica with that runDir has stopped.
@@ -105,7 +92,11 @@ func RemovePace(runDir, dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(path) // which, unlike Remove, lets it be gone already
+	link, err := sharedPath(runDir, linkFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(link)) // which, unlike Remove, lets them be gone already
 }
 
 // mapPace maps a pace for the life of the process.
@@ -114,19 +105,5 @@ func mapPace(runDir, dir string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := OpenOwn(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	const size = int(unsafe.Sizeof(bucket{}))
-	// One byte past the end gives the page its memory, and leaves a pace in use as it is.
-	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {
-		return nil, err
-	}
-	page, err := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	if err != nil {
-		return nil, err
-	}
-	return (*bucket)(unsafe.Pointer(&page[0])), nil
+	return mapShared[bucket](path)
 }

@@ -184,6 +184,7 @@ type Beacon struct {
 	Readable           bool          // it takes other reads
 	Healthy            bool          // it is applying new entries, which get revisions if it leads a stripe
 	LinkTaken          bool          // by the log, which it relays, or which it leads and cannot send fast enough
+	LinkCritical       bool          // a critical shard is led from its machine
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
@@ -200,7 +201,7 @@ type Beacon struct {
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendInt(codec.AppendUint(b, n.Roster), int64(n.Voters)), n.Voteless)
-	b = codec.AppendBool(b, n.Stalled)
+	b = codec.AppendBool(codec.AppendBool(b, n.Stalled), n.LinkCritical)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, uint64(n.Dictionary)), n.Dictionaries), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.LinkTaken)
@@ -212,7 +213,7 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(),
+		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(), LinkCritical: r.Bool(),
 		Dictionary: packing.ID(r.Uint()), Dictionaries: r.Uint(), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), LinkTaken: r.Bool(),

@@ -94,8 +94,8 @@ func (c *Client) read(ctx context.Context, q Read) result {
 	for ; ; offload = false {
 		routes := c.routes.Load()
 		target := routes.primary(q)
-		if offload && len(routes.followers) > 0 {
-			target = routes.followers[c.turn.Add(1)%uint64(len(routes.followers))]
+		if offload && len(routes.listers) > 0 {
+			target = routes.listers[c.turn.Add(1)%uint64(len(routes.listers))]
 		}
 		if changes {
 			target = c.pickFeeder(routes, q)

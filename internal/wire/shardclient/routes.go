@@ -58,6 +58,7 @@ type routes struct {
 	pace       time.Duration   // View.Pace
 	news       shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers  []*replica      // healthy and readable
+	listers    []*replica      // take bulk reads in turn
 	fallback   *replica        // the most advanced readable replica, healthy or not
 	replaced   chan struct{}   // closed when requests should go elsewhere
 
@@ -123,6 +124,9 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	}
 
 	policy := c.options.Shard.Class.Policy()
+	if next.listers = next.followers; !c.focus.wanted {
+		next.listers = next.chooseListers(policy.Floods)
+	}
 	if next.grace = policy.QuorumWait; usable > cmp.Or(old.news.Voters, len(c.replicas))/2 {
 		next.grace = policy.ElectionWait
 	}
@@ -148,4 +152,21 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		close(old.replaced)
 		c.tickSoonLocked()
 	}
+}
+
+// chooseListers returns the followers, but for one on the machine that leads a critical shard. Each connection that carries a
+// list keeps a least rate, so many of them fill that link however they are paced. A leader with no flood takes its share.
+func (r *routes) chooseListers(floods bool) []*replica {
+	critical := func(o *replica) bool { return o.contact.beacon.LinkCritical }
+	if !slices.ContainsFunc(r.followers, critical) {
+		return r.followers
+	}
+	others := slices.DeleteFunc(slices.Clone(r.followers), critical)
+	if r.leader != nil && !critical(r.leader) && !floods && !r.leader.contact.beacon.LinkTaken {
+		others = append(others, r.leader)
+	}
+	if len(others) == 0 {
+		return r.followers
+	}
+	return others
 }

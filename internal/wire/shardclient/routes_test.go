@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -29,4 +30,31 @@ func TestALoneReplicaIsReadOnlyInAHistoryThatWasSeenToServe(t *testing.T) {
 	hear(1, shardapi.Beacon{History: 8, Readable: true, Healthy: true}, c.replicas[1])
 	hear(1, shardapi.Beacon{History: 8, Readable: true}, c.replicas[1])
 	hear(2, shardapi.Beacon{History: 7}, c.replicas[0]) // a majority
+}
+
+func TestListsKeepOffTheLinkOfACriticalLeader(t *testing.T) {
+	free, critical, taken := shardapi.Beacon{}, shardapi.Beacon{LinkCritical: true}, shardapi.Beacon{LinkTaken: true}
+	for name, c := range map[string]struct {
+		beacons [3]shardapi.Beacon // the leader's first
+		floods  bool
+		want    []uint64
+	}{
+		"no such link":         {[3]shardapi.Beacon{free, free, free}, false, []uint64{1, 2}},
+		"a follower has it":    {[3]shardapi.Beacon{free, critical, free}, false, []uint64{2, 0}},
+		"the shard floods":     {[3]shardapi.Beacon{free, critical, free}, true, []uint64{2}},
+		"the leader is busy":   {[3]shardapi.Beacon{taken, critical, free}, false, []uint64{2}},
+		"all are on a machine": {[3]shardapi.Beacon{critical, critical, critical}, false, []uint64{1, 2}},
+	} {
+		var replicas []*replica
+		for i, b := range c.beacons {
+			replicas = append(replicas, &replica{id: uint64(i), contact: contact{beacon: b}})
+		}
+		var got []uint64
+		for _, r := range (&routes{leader: replicas[0], followers: replicas[1:]}).chooseListers(c.floods) {
+			got = append(got, r.id)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: lists go to %v, want %v", name, got, c.want)
+		}
+	}
 }
