@@ -59,3 +59,8 @@ A stripe's leader now tells its routers how often to send, and gets and feeds go
 
 That is 93% of linear against this run of 12 stores, but 65% against the earlier 99,000, which is the fairer figure for what 12 can do. I do not know why 12 did worse here: one slow machine holds back all four stripes, and they were overloaded further.
 The lease promise held in every run, and the gate of 25 ms in none. Leaders' machines still fill first.
+
+## The default plan, with the whole rollout
+
+Those runs had placements written by hand, and no pods. The next question is **whether the plan that an operator gets for 100 small machines carries the brief's whole rollout, and heals without stalling it.**
+It takes 20 stores of two cores, 80 of one, and 16 clients. A thousand machines are worth starting only if this holds.
