@@ -20,7 +20,7 @@ const leaveWithin = 4 * time.Second
 
 const sendsAway = "sending clients to other routers"
 
-// expectClientsLeave sends a put every 20 ms from a fault on, and requires that all succeed from leaveWithin on.
+// expectClientsLeave sends a put every 20 ms from a fault on, and requires that none fails from leaveWithin on.
 // The client's watches, which are spread over its routers, must then deliver the last.
 func expectClientsLeave(t testing.TB, client *clientv3.Client, fault func()) {
 	t.Helper()
@@ -49,14 +49,14 @@ func expectClientsLeave(t testing.TB, client *clientv3.Client, fault func()) {
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				lastFailed = max(lastFailed, sent)
+				lastFailed = time.Since(began)
 			} else {
 				revision = max(revision, put.Header.Revision)
 			}
 		})
 	}
 	putting.Wait()
-	if t.Logf("the last put that failed was sent %v after the fault", lastFailed); lastFailed > leaveWithin {
+	if t.Logf("the last put failed %v after the fault", lastFailed); lastFailed > leaveWithin {
 		t.Fatal("the client stayed with the bad router")
 	}
 	for _, watch := range watches {

@@ -37,6 +37,15 @@ func (r *router) groupsByReach(reached bool) (names []string) {
 	return names
 }
 
+// desert tells each Raft group's client whether its callers have been sent to other routers.
+func (r *router) desert(groups map[string]bool) {
+	for _, s := range r.shards {
+		for name, group := range s.groups {
+			group.SetDeserted(groups[name])
+		}
+	}
+}
+
 // groupsOf returns the Raft groups that a port's calls may need.
 func (r *router) groupsOf(p topology.Port) (names []string) {
 	for of, s := range r.shards {

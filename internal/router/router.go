@@ -171,7 +171,7 @@ func newRouter(o Options) (*router, error) {
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),
 	}
 	unreached := func() []string { return r.groupsByReach(false) }
-	r.doorman = doorman.New(doorman.Options{Self: self, Latest: o.Latest, Unreached: unreached, Trust: o.Trust, Log: o.Log})
+	r.doorman = doorman.New(doorman.Options{Self: self, Latest: o.Latest, Unreached: unreached, Deserted: r.desert, Trust: o.Trust, Log: o.Log})
 	if o.Trust != nil {
 		r.scheme = "https://"
 	}

@@ -35,8 +35,10 @@ type Options struct {
 	Latest func() *topology.Cluster
 	// Unreached returns the Raft groups whose leaders this router does not reach.
 	Unreached func() []string
-	Trust     *trust.Store
-	Log       *slog.Logger
+	// Deserted is told, whenever a door has moved, of the Raft groups whose clients are all being sent away.
+	Deserted func(groups map[string]bool)
+	Trust    *trust.Store
+	Log      *slog.Logger
 }
 
 // A Doorman keeps the doors of one router's ports.
@@ -114,6 +116,18 @@ func (d *Doorman) Run(ctx context.Context) {
 	}
 }
 
+// deserted returns the groups that are behind a shut door, and behind no open one.
+func (d *Doorman) deserted() map[string]bool {
+	groups := map[string]bool{}
+	for _, p := range d.ports {
+		for _, group := range p.groups {
+			soFar, seen := groups[group]
+			groups[group] = (soFar || !seen) && p.near.Shut() && p.far.Shut()
+		}
+	}
+	return groups
+}
+
 // move makes a door follow its latch.
 func (d *Doorman) move(p *port, door *door) {
 	shut := door.why != ""
@@ -121,6 +135,7 @@ func (d *Doorman) move(p *port, door *door) {
 		return
 	}
 	door.Set(shut)
+	d.options.Deserted(d.deserted())
 	log := d.options.Log.With("port", p.Address, "on_this_machine", door == &p.near)
 	if shut {
 		log.Warn("sending clients to other routers", "cause", door.why)

@@ -1,6 +1,7 @@
 package doorman
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -92,6 +93,30 @@ func TestADoorMovesOnlyForAVerdictThatStands(t *testing.T) {
 		l.hear(step.why, now, now.Add(step.took))
 		if now = now.Add(step.took); (l.why != "") != step.shut {
 			t.Fatalf("after step %d the latch says %q", i, l.why)
+		}
+	}
+}
+
+func TestAGroupIsDesertedOnlyWhileNoOpenDoorLeadsToIt(t *testing.T) {
+	var deserted map[string]bool
+	d := New(Options{Deserted: func(groups map[string]bool) { deserted = groups }, Log: slog.New(slog.DiscardHandler)})
+	d.Keep(topology.Port{}, []string{"a"})
+	d.Keep(topology.Port{}, []string{"a", "b"})
+	own, unified := d.ports[0], d.ports[1]
+	for i, step := range []struct {
+		door *door
+		why  string
+		a, b bool
+	}{
+		{&unified.far, "cut off", false, false},
+		{&unified.near, "cut off", false, true},
+		{&own.near, "cut off", false, true},
+		{&own.far, "cut off", true, true},
+		{&unified.far, "", false, false},
+	} {
+		step.door.why = step.why
+		if d.move(own, step.door); deserted["a"] != step.a || deserted["b"] != step.b {
+			t.Errorf("after step %d, these are deserted: %v", i, deserted)
 		}
 	}
 }

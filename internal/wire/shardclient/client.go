@@ -85,6 +85,7 @@ type Client struct {
 	replicas []*replica // only the housekeeper changes them
 	writer   *session.Writer
 	ticking  bool // the housekeeper is on its busy tick
+	deserted bool // see SetDeserted
 	lookout  lookout
 	focus    focus
 }

@@ -129,6 +129,8 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	}
 	if next.grace = policy.QuorumWait; usable > cmp.Or(old.news.Voters, len(c.replicas))/2 {
 		next.grace = policy.ElectionWait
+	} else if c.deserted {
+		next.grace = 0
 	}
 
 	var leader session.Leader

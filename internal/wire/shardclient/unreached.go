@@ -148,6 +148,25 @@ func (c *Client) complainLocked(now time.Duration) {
 func (c *Client) ReachesLeader() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.reachesLeaderLocked()
+}
+
+func (c *Client) reachesLeaderLocked() bool {
 	leader := c.routes.Load().leader
 	return leader != nil && c.now() <= c.lookout.dueAt(leader)+silentAfter-overdueAfter
+}
+
+// SetDeserted says whether the callers have been sent to other routers. If so, their calls do not wait for a majority
+// that is out of reach, since they are repeated elsewhere only once they have failed here.
+func (c *Client) SetDeserted(deserted bool) {
+	c.update(func(now time.Duration) {
+		if deserted && !c.deserted && !c.reachesLeaderLocked() {
+			for _, r := range c.replicas {
+				if r.contact.conn != nil && now-r.contact.reachedAt > silentAfter { // its beacons may still come
+					r.contact.conn.Close()
+				}
+			}
+		}
+		c.deserted = deserted
+	})
 }
