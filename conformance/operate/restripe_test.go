@@ -2,7 +2,6 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // foundStriped founds a cluster of one shard on a, b and c.
@@ -238,9 +236,7 @@ func TestStatusSaysToCallOffAChangeWhoseNewStripesHaveLostTheirDisks(t *testing.
 		table = run(t, f.Cluster, "status", "--config", f.ConfigFile)
 		return strings.Contains(table, "has no leader")
 	})
-	var misleads error
-	if strings.Contains(table, "keyspace recover") {
-		misleads = errors.New(table)
+	if strings.Contains(table, "keyspace recover") || !strings.Contains(table, "call the change of stripes off") {
+		t.Error(table)
 	}
-	knownbug.Shows(t, "status advises a recovery of new stripes, where the change must be called off", misleads)
 }

@@ -76,7 +76,11 @@ func (h *healer) healReplica(group *topology.Shard, id, machine string) {
 	lost := condition{"lost", id + " " + machine}
 	if report.Leader == 0 {
 		if h.keep(lost); fresh && h.lasted(condition{"leaderless", group.Name}) > shortestWait {
-			h.note(catalog.Stuck, "%s has no leader to copy from: bring its machines back, or see `keyspace vouch` and `keyspace recover`", group.Name)
+			remedy := "or see `keyspace vouch` and `keyspace recover`"
+			if group.IsSpare() {
+				remedy = "see `keyspace vouch`, or call the change of stripes off"
+			}
+			h.note(catalog.Stuck, "%s has no leader to copy from: bring its machines back, %s", group.Name, remedy)
 		}
 		h.enter(catalog.Waiting)
 		return
