@@ -8,6 +8,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	switches "example.com/keyspace.git/internal/replica/faults"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A get has writes skipped that it has waited too long for, and this stripe takes seconds for each.
@@ -33,5 +34,11 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		})
 		time.Sleep(2 * switches.LateSyncDelay)
 		s.eventually("the slow stripe takes a write", func() bool { return s.putWithin(10*time.Second, client, key, "") == nil })
+
+		_ = s.putWithin(switches.LateSyncDelay/8, client, key, "") // so it is given up
+		soon, cancelGet := context.WithTimeout(ctx, switches.LateSyncDelay/2)
+		defer cancelGet()
+		_, err := client.Get(soon, other)
+		knownbug.MayShow(s.t, "a write to a slow stripe that was given up delays gets of all stripes", err) // unless it was never sent
 	})
 }

@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestGaps(t *testing.T) {
@@ -41,6 +43,25 @@ func TestAFailoverDoesNotWaitForWhatAFollowerMissed(t *testing.T) {
 		if openGaps(w); !w.runUntil(2*time.Second, w.writesSince(w.now)) {
 			t.Errorf("seed %d: no write succeeds", seed)
 		}
+	})
+}
+
+func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
+	eachShard(t, func(w *world, seed uint64) {
+		openGaps(w)
+		w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+		leader := w.leader()
+		leader.kill()
+		for _, m := range w.machines {
+			if m.process == nil && m.id != leader.id {
+				m.startAfter(0)
+			}
+		}
+		var waits error
+		if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+			waits = fmt.Errorf("seed %d: no write succeeds", seed)
+		}
+		knownbug.Shows(t, "a second failover waits for a follower to catch up", waits)
 	})
 }
 
