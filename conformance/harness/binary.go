@@ -40,9 +40,12 @@ var gatewayBinary = sync.OnceValues(func() (string, error) {
 	})
 })
 
-// GatewayBinary returns the keyspace-gateway program, built from this checkout.
+// GatewayBinary returns the keyspace-gateway program, built from this checkout. KEYSPACE_GATEWAY_BINARY names another build to test.
 func GatewayBinary(t testing.TB) string {
 	t.Helper()
+	if name := os.Getenv("KEYSPACE_GATEWAY_BINARY"); name != "" {
+		return name
+	}
 	name, err := gatewayBinary()
 	if err != nil {
 		t.Fatal(err)

@@ -67,8 +67,13 @@ func startDirectTest(t *testing.T) *directTest {
 		t.Skip("skipped: kubectl is not on the PATH")
 	}
 	t.Parallel()
-	d := &directTest{gatewayTest: &gatewayTest{store: harness.Start(t, harness.Options{})}}
+	return startDirectTestOn(t, harness.Start(t, harness.Options{}))
+}
+
+func startDirectTestOn(t *testing.T, store *harness.Cluster, apiserverFlags ...string) *directTest {
+	d := &directTest{gatewayTest: &gatewayTest{store: store}}
 	d.flags = append(kubeFlags(t, d.store), "--enable-admission-plugins=NodeRestriction", "--event-ttl=30m")
+	d.flags = append(d.flags, apiserverFlags...)
 	d.plane = startAPIServers(t, append([]string{"--authorization-mode=Node,RBAC"}, d.flags...)...)
 	d.admin = d.plane.issue("root", "system:masters")
 	d.run(t, "-n kube-system create rolebinding keyspace-gateway --role extension-apiserver-authentication-reader --user keyspace-gateway")
