@@ -2,8 +2,11 @@ package faults
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,19 +59,66 @@ func leftBehind(dir string) func(context.Context, string, int64, int64) ([]*clie
 	}
 }
 
-func TestKeysKeepEveryPromiseWhileASplitMovesThem(t *testing.T) {
+// newSplitStage records the keys under /moves/, which are to go from the default shard to one named moved.
+func newSplitStage(t *testing.T) (s *stage, split []string) {
 	t.Parallel()
-	s := &stage{t: t, layout: layout{shard: "moved"}, stopFlood: func() {}, Cluster: harness.Start(t, harness.Options{Config: "shards: [default]"})}
+	s = &stage{t: t, layout: layout{shard: "moved"}, stopFlood: func() {}, Cluster: harness.Start(t, harness.Options{Config: "shards: [default]"})}
 	var err error
 	s.load, err = workload.Start(workload.Options{
-		Endpoints: s.Endpoints("default"), Prefix: "/moves/", Renewals: *rate, Seed: *seed, KeepHistory: true, LeftBehind: leftBehind(s.Dir),
+		Endpoints: s.Endpoints("default"), Prefix: "/moves/", Renewals: *rate, Seed: *seed, Impatient: *impatient, KeepHistory: true, LeftBehind: leftBehind(s.Dir),
 	})
 	s.must(err)
 	t.Cleanup(s.load.Abandon)
 	time.Sleep(2 * time.Second) // until leases have begun to expire
-	if out, err := s.Run("split", "/moves/", "moved", "--dir", s.Dir); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+	return s, []string{"split", "/moves/", "moved", "--dir", s.Dir}
+}
+
+func (s *stage) run(args ...string) {
+	if out, err := s.Run(args...); err != nil {
+		s.t.Fatalf("%v\n%s", err, out)
 	}
+}
+
+func TestKeysKeepEveryPromiseWhileASplitMovesThem(t *testing.T) {
+	s, split := newSplitStage(t)
+	s.run(split...)
 	s.serves()
 	s.check()
+}
+
+// haltAt runs a command of harness.Halting's program until it has halted.
+func (s *stage) haltAt(point, program string, args ...string) *exec.Cmd {
+	output, err := os.Create(filepath.Join(s.t.TempDir(), "output"))
+	s.must(err)
+	defer output.Close()
+	command := exec.CommandContext(s.t.Context(), program, args...)
+	command.Env, command.Stdout, command.Stderr = append(os.Environ(), harness.HaltVariable+"="+point), output, output
+	s.must(command.Start())
+	s.t.Cleanup(func() { _ = command.Wait() }) // the test's end kills it
+	s.eventually("the command halts", func() bool {
+		text, err := os.ReadFile(output.Name())
+		return err == nil && strings.Contains(string(text), harness.Halted)
+	})
+	return command
+}
+
+// The cluster must finish or undo the cutover by itself, and the command must then go on from there.
+func TestKeysKeepEveryPromiseWhenASplitIsKilledInItsCutover(t *testing.T) {
+	if !*long {
+		t.Skip("runs with -long")
+	}
+	program := harness.Halting(t)
+	t.Parallel()
+	for _, point := range []string{harness.Fenced, harness.FencedToLast, harness.Opened, harness.Announced} {
+		t.Run(point, func(t *testing.T) {
+			s, split := newSplitStage(t)
+			s.must(s.haltAt(point, program, split...).Process.Kill())
+			died := s.load.Now()
+			s.serves()
+			t.Log("writes were acknowledged again within", s.load.Now()-died)
+			s.run(split...)
+			s.serves()
+			s.check()
+		})
+	}
 }

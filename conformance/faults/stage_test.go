@@ -55,6 +55,7 @@ type layout struct {
 	shard    string
 	replicas int
 	stripes  int
+	machines string // a list for the cluster file, if there are several
 	rate     int
 	mix      workload.Mix
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
@@ -85,6 +86,9 @@ func newStage(t testing.TB, l layout) *stage {
 	config := fmt.Sprintf("shards: [{name: leases, replicas: %d, stripes: %d}, events, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
 	if l.shard == "events" && (l.replicas != 3 || l.stripes > 0) {
 		config = fmt.Sprintf("shards: [leases, {name: events, replicas: %d, stripes: %d}, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
+	}
+	if l.machines != "" {
+		config += "\nmachines: " + l.machines
 	}
 	s := &stage{
 		Cluster: harness.Start(t, harness.Options{Config: config, Faults: !l.plain, Args: []string{"--no-restart", "--watch-progress-interval", "200ms"}}),

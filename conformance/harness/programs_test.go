@@ -9,6 +9,7 @@ func TestProgramsBuild(t *testing.T) {
 		"faults":  func(t *testing.T) { Binary(t, true) },
 		"gateway": func(t *testing.T) { GatewayBinary(t) },
 		"next":    func(t *testing.T) { Next(t) },
+		"halting": func(t *testing.T) { Halting(t) },
 		"etcd":    func(t *testing.T) { (&Cluster{t: t}).EtcdProgram() },
 		"etcdutl": func(t *testing.T) { (&Cluster{t: t}).tool(etcdutl) },
 	}
