@@ -44,4 +44,6 @@ without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN
 	internal/replica/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
 without "a follower's leap" 'MissedAFlood' 'to serve again' \
 	internal/replica/consensus/node.go 's/n\.offerLeaps()//'
+without "a follower's wait for a get's revision" 'FollowersThatAnswerGets' 'BROKEN' \
+	internal/router/stripes/settle.go 's/max(q\.MinRevision, s\.Last\[number\])/q.MinRevision/'
 exit $missed
