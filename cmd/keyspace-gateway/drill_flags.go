@@ -26,6 +26,7 @@ func addRolloutFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.IntVar(&o.Load.Nodes, "nodes", nodesPerCore*min(runtime.NumCPU(), 150), "how many kubelets to play")
+	flags.IntVar(&o.Load.Joining, "joining", 64, "how many of them register at once")
 	flags.Float64Var(&o.Load.EventRate, "events", 0, "Event writes a second in the flood (default 2.5 for each node)")
 	flags.DurationVar(&o.Flood, "flood", 45*time.Second, "how long the flood lasts")
 	flags.Float64Var(&o.Load.PatchShare, "patches", 0.9, "the share of those writes that patch an earlier Event")

@@ -59,14 +59,14 @@ func Run(ctx context.Context, o Options, dir string) (_ *Report, err error) {
 	for _, gateway := range p.Gateways {
 		fmt.Fprintf(o.Progress, "A gateway serves its metrics at http://%s/metrics.\n", gateway.Next())
 	}
+	if err := p.StartControllers(ctx); err != nil {
+		return nil, err
+	}
 	nodes, err := o.join(ctx, p.Kit, p.APIServers[len(p.APIServers)-1]) // a fault strikes the first
 	if err != nil {
 		return nil, err
 	}
 	defer nodes.Close()
-	if err := p.StartControllers(ctx); err != nil {
-		return nil, err
-	}
 	meter := plane.NewMeter(nodes.PIDs())
 	if err := p.AddTo(ctx, meter); err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func Merge(parts []Played) (*Report, error) {
 			}
 			all.Loads = append(all.Loads, load)
 		}
-		all.SlowestEarlyRenewal = max(all.SlowestEarlyRenewal, part.SlowestEarlyRenewal)
+		all.Early = all.Early.with(part.Early)
 		for apiserver, cache := range part.LeaseCaches {
 			known := all.LeaseCaches[apiserver]
 			all.LeaseCaches[apiserver] = fleet.LeaseCache{Lists: max(cache.Lists, known.Lists), EndedWatches: max(cache.EndedWatches, known.EndedWatches)}

@@ -39,8 +39,8 @@ type Played struct {
 	Loads   []fleet.Load  `json:"loads"` // one for each part
 	Seconds record.Record `json:"seconds"`
 
-	SlowestEarlyRenewal time.Duration               `json:"slowest_early_renewal_ns"` // before the start, while nodes registered
-	LeaseCaches         map[string]fleet.LeaseCache `json:"lease_caches"`             // by apiserver, of those that were watched
+	Early       Early                       `json:"early"`
+	LeaseCaches map[string]fleet.LeaseCache `json:"lease_caches"` // by apiserver, of those that were watched
 }
 
 func newReport(o Played) *Report {
@@ -115,7 +115,7 @@ func (r *Report) WriteText(w io.Writer) error {
 		fmt.Fprintf(table, "WRONG\t%q\n", wrong)
 	}
 	fmt.Fprintf(table, "\nThe nodes sent 99%% of their renewals within %s of when they were due.\n", report.Time(r.Seconds.Flow(record.Leases).Lateness.Percentile(99)))
-	fmt.Fprintf(table, "The slowest renewal before the start took %s.\n", report.Time(r.SlowestEarlyRenewal))
+	fmt.Fprintln(table, r.Early)
 	for _, apiserver := range slices.Sorted(maps.Keys(r.LeaseCaches)) {
 		cache := r.LeaseCaches[apiserver]
 		fmt.Fprintf(table, "The apiserver %q has made %d lists of the store's Leases, and ended %d slow watches of them.\n", apiserver, cache.Lists, cache.EndedWatches)

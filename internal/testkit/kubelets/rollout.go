@@ -34,6 +34,8 @@ func (o *Rollout) Validate() error {
 	switch load := o.Load; {
 	case load.Nodes < 1 || load.Namespaces < 1:
 		return errors.New("the drill needs at least one node and one namespace")
+	case load.Joining < 1:
+		return errors.New("at least one node must register at a time")
 	case load.PostEvery < time.Second:
 		return errors.New("nodes must post their status at most every second")
 	case !(load.EventRate >= 0 && load.QuietRate >= 0 && load.EventRate+load.QuietRate <= float64(load.Nodes)*mostEventsOfANode):
@@ -97,6 +99,6 @@ func (o *Rollout) play(ctx context.Context, start time.Time, nodes *fleet.Fleet,
 	seconds.Add(len(seconds), nodes.Take())
 	return newReport(Played{
 		Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds, LeaseCaches: caches,
-		SlowestEarlyRenewal: record.Record{setUp}.Flow(record.Leases).Write.Percentile(100),
+		Early: earlyIn(record.Record{setUp}),
 	})
 }

@@ -20,11 +20,18 @@ import (
 // stalledAfter is how long the audit waits for watches that owe writes and bring none.
 const stalledAfter = 15 * time.Second
 
-func (f *Fleet) watchAsAdmin(ctx context.Context) error {
+// watchLeases comes before the nodes register, as the controller manager's watch does.
+func (f *Fleet) watchLeases(ctx context.Context) error {
 	if err := f.watchStore(ctx); err != nil {
 		return fmt.Errorf("list the Leases at the store: %w", err)
 	}
-	watches := []*watcher{f.leaseWatcher(), {start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness}}
+	return keepWatching(ctx, f.count, f.leaseWatcher())
+}
+
+func (f *Fleet) count(name string) { f.recorder.Count(name, 1) }
+
+func (f *Fleet) watchAsAdmin(ctx context.Context) error {
+	watches := []*watcher{{start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness}}
 	for _, namespace := range f.namespaces() {
 		if !f.WatchEvents {
 			break
@@ -35,7 +42,7 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 			}
 		}})
 	}
-	return keepWatching(ctx, func(name string) { f.recorder.Count(name, 1) }, watches...)
+	return keepWatching(ctx, f.count, watches...)
 }
 
 // sight returns no crew for an Event of the controller manager's.

@@ -65,7 +65,7 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 	c.Orders, c.nodes = o, make([]*node, len(o.Identities))
 	prepareHeap(len(c.nodes))
 	group, joins := errgroup.WithContext(c.watches)
-	group.SetLimit(joining)
+	group.SetLimit(o.Joining / o.crewsJoining())
 	for i, identity := range o.Identities {
 		group.Go(func() error {
 			n, err := c.connect(o.NodeName(o.First+i), identity)

@@ -30,14 +30,18 @@ import (
 // NodeUpdates is the flow of an administrator's changes to Nodes, which their kubelets must see.
 const NodeUpdates = "node updates"
 
+// Registrations is the flow of nodes that join. Each lasts from the create of a Node to that of its Lease.
+const Registrations = "registrations"
+
+// StoredLeases is the flow of the renewals that a watch at the store delivers.
+const StoredLeases = "leases at the store"
+
 // ProbeLeases is the flow of the renewals of those nodes that have cores of their own.
 const ProbeLeases = "probes' leases"
 
 const (
 	// callLimit is how long a node waits for an answer. It is a kubelet's limit for a renewal.
-	callLimit = 10 * time.Second
-	// joining is how many crews register at once, and how many nodes of each.
-	joining      = 8
+	callLimit    = 10 * time.Second
 	nodesPerCrew = 250
 )
 
@@ -46,6 +50,7 @@ type Load struct {
 	// Part begins the names of the nodes and namespaces, if several fleets share a cluster.
 	Part       string        `json:"part,omitempty"`
 	Nodes      int           `json:"nodes"`
+	Joining    int           `json:"joining"` // how many nodes register at once
 	RenewEvery time.Duration `json:"renew_every_ns"`
 	PostEvery  time.Duration `json:"post_every_ns"` // how often a node posts its status
 	EventRate  float64       `json:"events_per_s"`
@@ -67,6 +72,12 @@ type Load struct {
 
 // own returns a name that no other part's fleet uses.
 func (l Load) own(name string) string { return strings.TrimPrefix(l.Part+"-"+name, "-") }
+
+// crewsJoining is how many crews register at once. They share Joining.
+func (l Load) crewsJoining() int {
+	const leastOfACrew = 8
+	return max(1, min(l.Joining/leastOfACrew, (l.Nodes+nodesPerCrew-1)/nodesPerCrew))
+}
 
 // NodeName takes a number from 0 on.
 func (l Load) NodeName(number int) string { return l.own("node-") + strconv.Itoa(number) }
@@ -109,14 +120,18 @@ func (f *Fleet) Join(ctx context.Context) error {
 	if err := f.grantEventsAPI(ctx); err != nil {
 		return fmt.Errorf("let nodes write to events.k8s.io: %w", err)
 	}
-	var joins errgroup.Group
-	joins.SetLimit(joining)
 	for first := 0; first < f.Nodes; first += nodesPerCrew {
 		if err := f.startCrew(ctx); err != nil {
 			return err
 		}
-		crew := f.crews[len(f.crews)-1]
-		joins.Go(func() error { return f.order(crew, first) })
+	}
+	if err := f.watchLeases(ctx); err != nil {
+		return err
+	}
+	var joins errgroup.Group
+	joins.SetLimit(f.crewsJoining())
+	for i, crew := range f.crews {
+		joins.Go(func() error { return f.order(crew, i*nodesPerCrew) })
 	}
 	if err := joins.Wait(); err != nil {
 		return err

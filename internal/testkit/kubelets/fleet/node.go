@@ -87,7 +87,10 @@ func (n *node) register(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return n.heartbeat.create(ctx, stored)
+	err = n.heartbeat.create(ctx, stored)
+	outcome, why := judge(err)
+	n.notes.finish(Registrations, now.Time, outcome, why)
+	return err
 }
 
 func (n *node) watches() []*watcher {

@@ -11,6 +11,8 @@ import (
 	coordinationv1 "k8s.io/api/coordination/v1"
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/client-go/kubernetes/scheme"
 
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
@@ -68,6 +70,10 @@ func (f *Fleet) watchStore(ctx context.Context) error {
 			}
 			for _, change := range changes.Events {
 				note(change.Kv.Key, change.Kv.ModRevision, false)
+			}
+			var first coordinationv1.Lease // which has waited longest. One that the apiservers encrypt is not timed
+			if len(changes.Events) > 0 && runtime.DecodeInto(scheme.Codecs.UniversalDeserializer(), changes.Events[0].Kv.Value, &first) == nil {
+				f.recorder.Flow(StoredLeases).Deliver(time.Since(renewed(&first)))
 			}
 		}
 	}()
