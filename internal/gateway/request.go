@@ -54,6 +54,8 @@ func (r *request) unauthorized() bool {
 
 func (r *request) renews() bool { return r.Kind == apicall.Lease && r.method != http.MethodGet }
 
+func (r *request) registers() bool { return r.method == http.MethodPost && r.path == "/api/v1/nodes" }
+
 // consider finds whether the request may be written directly.
 func (r *request) consider(fields []h2.Field) {
 	r.write, r.writable = r.direct.Takes(r.caller, r.method, r.path, r.query, fields)
@@ -70,7 +72,7 @@ func (r *request) gate() *gate.Gate {
 		return r.statuses
 	case !r.caller.Known || r.caller.User != nil && !r.caller.Node: // a node's token may have yet to renew
 		return nil
-	case (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
+	case r.registers(), (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
 		return r.arrivals
 	default:
 		return nil
