@@ -14,3 +14,5 @@ apiServer:
       value: "/events#https://10.0.1.1:2382;https://10.0.2.1:2382,coordination.k8s.io/leases#https://10.0.1.1:2380;https://10.0.2.1:2380"
     - name: etcd-prefix
       value: /registry
+    - name: watch-cache-sizes
+      value: "leases.coordination.k8s.io#0"

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	apps "k8s.io/api/apps/v1"
+	coordination "k8s.io/api/coordination/v1"
 	core "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -58,6 +59,7 @@ func TestControlPlane(t *testing.T) {
 			_ = t.Run("Deployment", w.deployment) &&
 				t.Run("CustomResource", w.customResource) &&
 				t.Run("PagedListAndResumedWatch", w.pagedListAndResumedWatch) &&
+				t.Run("SlowWatchOfLeases", w.slowWatchOfLeases) &&
 				t.Run("EventsOfAllNamespaces", w.eventsOfAllNamespaces) &&
 				t.Run("NoRelistOnLeaderChange", w.noRelistOnLeaderChange) &&
 				t.Run("Split", w.split) &&
@@ -128,6 +130,32 @@ func (w *workload) customResource(t *testing.T) {
 		list, err := dynamic.NewForConfigOrDie(w.plane.config(1, adminToken)).Resource(sales).List(t.Context(), metav1.ListOptions{})
 		return err == nil && len(list.Items) == 1
 	})
+}
+
+// slowWatchOfLeases reads nothing until more has changed than the connection's buffers and a cache's queue would hold.
+func (w *workload) slowWatchOfLeases(t *testing.T) {
+	const changes = 80
+	leases := w.writer.CoordinationV1().Leases(shop)
+	lease, err := leases.Create(t.Context(), &coordination.Lease{ObjectMeta: metav1.ObjectMeta{
+		Name: "large", Annotations: map[string]string{"text": strings.Repeat("x", 150<<10)},
+	}}, metav1.CreateOptions{})
+	must(t, err)
+	slow, err := w.reader.CoordinationV1().Leases(shop).Watch(t.Context(), metav1.ListOptions{
+		ResourceVersion: lease.ResourceVersion, TimeoutSeconds: new(int64(2 * patience / time.Second)),
+	})
+	must(t, err)
+	defer slow.Stop()
+	for i := range int32(changes) {
+		lease.Spec.LeaseTransitions = &i
+		lease, err = leases.Update(t.Context(), lease, metav1.UpdateOptions{})
+		must(t, err)
+	}
+	for i := range int32(changes) {
+		change := <-slow.ResultChan()
+		if seen, ok := change.Object.(*coordination.Lease); !ok || *seen.Spec.LeaseTransitions != i {
+			t.Fatalf("in place of change %d, the watch brought %q of a %T", i, change.Type, change.Object)
+		}
+	}
 }
 
 // pagedListAndResumedWatch uses Events, which have no cache, so that every call reaches the store.

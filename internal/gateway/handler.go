@@ -27,10 +27,8 @@ const (
 var (
 	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
-	statusPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
-	// An apiserver with no core to spare keeps ending the controller manager's watch of Leases, which falls behind until sound nodes are marked.
-	// So nodes that arrive together may not fill it. See journal/a-storm-of-registrations.md.
-	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 2, Allowance: 10 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
+	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
+	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
 	// No apiserver works on them, so only the gateway's own lag takes seats away.
 	directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}

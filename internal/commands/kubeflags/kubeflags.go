@@ -28,6 +28,10 @@ var overridable = map[string]string{
 	"jobs/":               "batch/jobs",
 }
 
+// uncachedLeases has the store serve each watch of Leases. An apiserver's cache ends a watch that is 100 changes behind, which is 17 ms with 60,000 nodes.
+// The controller manager may then never catch up, and marks sound nodes as not ready. See journal/a-storm-of-registrations.md.
+const uncachedLeases = "--watch-cache-sizes=leases.coordination.k8s.io#0"
+
 // For returns kube-apiserver's flags, and notes for the operator. Unless
 // unifiedOnly, each resource that can have its shard's own port gets it. It
 // fails if the cluster lays keys out in a way that kube-apiserver cannot use.
@@ -82,7 +86,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 			"It stalls when that one loses power. Give %[1]s `apiserver: true`, and leave `routers`, `machines` and `port` out of the lanes.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
 	}
 	// The ports are right under this prefix alone, so it is given even if it is the default.
-	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
+	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix), uncachedLeases), notes, nil
 }
 
 // CheckPrefix refuses to give a shard only a part of a resource.

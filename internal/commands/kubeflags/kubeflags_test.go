@@ -60,7 +60,7 @@ func TestFor(t *testing.T) {
 			for _, s := range cluster.Served() {
 				name(s, s.Name)
 			}
-			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry"); err == nil && got != want {
+			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry") + " " + uncachedLeases; err == nil && got != want {
 				t.Errorf("got  %s\nwant %s", got, want)
 			}
 			if len(notes) > 0 {
