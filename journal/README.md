@@ -23,6 +23,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
 - [the-largest-cluster](the-largest-cluster.md): The whole target ran on 15 stores, with every apiserver watching every drill.
 - [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the drill's own watcher of their Leases fell behind.
+- [a-storm-of-registrations](a-storm-of-registrations.md): The apiserver's cache of Leases blinded the controller manager, so the store now serves those watches.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 - [gateway-loops](gateway-loops.md): A few loops serve all nodes, and take the whole flood.
 - [gateway-rhythm](gateway-rhythm.md): A node's socket is read first when its renewal is due.
