@@ -97,7 +97,11 @@ func (w *write) swap(old store.Copy) {
 	if w.key == "" {
 		w.key = w.table.key(w.namespace, w.result.Name)
 	}
-	w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.settle)
+	if w.op == clearance.UpdateLease {
+		w.table.shard.SwapUrgently(w.key, old.Revision, w.result.Value, w.settle)
+	} else {
+		w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.settle)
+	}
 }
 
 func (w *write) settle(revision int64, err error) {
@@ -109,7 +113,7 @@ func (w *write) settle(revision int64, err error) {
 		w.table.shard.Peek(w.key, w.peeked)
 	case errors.Is(err, store.ErrBusy) && w.op.Resource() == clearance.Events:
 		w.done(Shed, apicall.Answer{})
-	case err == nil, errors.Is(err, store.ErrBusy), errors.Is(err, store.ErrUnapplied):
+	case !store.InDoubt(err):
 		w.done(Declined, apicall.Answer{})
 	default:
 		w.done(Lost, apicall.Answer{})

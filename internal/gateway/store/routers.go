@@ -9,6 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/gateway/debt"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/rpc"
 )
@@ -16,12 +20,14 @@ import (
 const (
 	dialTimeout = 3 * time.Second
 	redialEvery = 100 * time.Millisecond
+	// A router that has given no answer for this long is passed over.
+	shortSilence = 20 * time.Millisecond
 )
 
 // A router is one of a shard's endpoints.
 type router struct {
 	conn atomic.Pointer[rpc.Conn] // nil while there is none
-	owed atomic.Int32             // answers
+	debt.Debt
 }
 
 // keepOpen replaces the connection whenever it has ended.
@@ -43,7 +49,27 @@ func (r *router) keepOpen(ctx context.Context, address string, config *tls.Confi
 	}
 }
 
-// choose returns whichever of two connected routers owes fewer answers, so one that has fallen silent gets few calls.
+func (r *router) call(conn *rpc.Conn, method string, request []byte, done func(reply []byte, err error)) {
+	r.Add()
+	if !conn.Go(method, request, Timeout, func(reply []byte, failure *status.Status) {
+		if r.Settle(); failure.Code() == codes.DeadlineExceeded {
+			conn.Close()
+		}
+		done(reply, errorOf(failure))
+	}) {
+		r.Settle()
+		done(nil, ErrUnapplied)
+	}
+}
+
+func (r *router) betterThan(other *router) bool {
+	if silent := other.SilentFor(shortSilence); silent != r.SilentFor(shortSilence) {
+		return silent
+	}
+	return r.Owed() < other.Owed()
+}
+
+// choose returns the better of two connected routers.
 func choose(routers []router) (best *router, conn *rpc.Conn) {
 	first := int(rand.Int32() >> 1)
 	for i := range routers {
@@ -52,7 +78,7 @@ func choose(routers []router) (best *router, conn *rpc.Conn) {
 		case c == nil:
 		case best == nil:
 			best, conn = r, c
-		case r.owed.Load() < best.owed.Load():
+		case r.betterThan(best):
 			return r, c
 		default:
 			return best, conn

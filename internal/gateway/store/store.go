@@ -1,5 +1,5 @@
 // Package store makes kube-apiserver's calls to one shard, through its routers' ports. So the gateway's writes
-// meet the same rules, fair queue and budget as an apiserver's. It never sends a call twice.
+// meet the same rules, fair queue and budget as an apiserver's. Only an urgentSwap is ever sent twice.
 package store
 
 import (
@@ -121,11 +121,15 @@ var requests = sync.Pool{New: func() any { return new([]byte) }}
 func (s *Shard) swap(key string, expected, lease int64, value []byte, done func(int64, error)) {
 	request := requests.Get().(*[]byte)
 	defer requests.Put(request)
-	*request = etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append((*request)[:0], func(b []byte) []byte { return append(b, value...) })
+	*request = appendSwap((*request)[:0], key, expected, lease, value)
 	s.call(pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) {
 		revision, err := swappedAt(reply, s.ttl.learn(lease, err))
 		s.finishers.add(func() { done(revision, err) })
 	})
+}
+
+func appendSwap(b []byte, key string, expected, lease int64, value []byte) []byte {
+	return etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append(b, func(b []byte) []byte { return append(b, value...) })
 }
 
 // revisionOf returns 0 for a reply that has none.
@@ -183,16 +187,7 @@ func (s *Shard) call(method string, request []byte, done func(reply []byte, err 
 		done(nil, ErrUnapplied)
 		return
 	}
-	r.owed.Add(1)
-	if !conn.Go(method, request, Timeout, func(reply []byte, failure *status.Status) {
-		if r.owed.Add(-1); failure.Code() == codes.DeadlineExceeded {
-			conn.Close()
-		}
-		done(reply, errorOf(failure))
-	}) {
-		r.owed.Add(-1)
-		done(nil, ErrUnapplied)
-	}
+	r.call(conn, method, request, done)
 }
 
 func (s *Shard) await(method string, request []byte) (reply []byte, err error) {

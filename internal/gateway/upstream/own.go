@@ -59,8 +59,8 @@ func (s *Set) Try(caller identity.Caller) (status int) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	server := s.choose(apicall.Other, caller, nil)
-	server.owed[apicall.Other].Add(1)
-	defer server.owed[apicall.Other].Add(-1)
+	server.owed[apicall.Other].Add()
+	defer server.owed[apicall.Other].Settle()
 	r := server.request(ctx, http.MethodGet, "/api", "")
 	r.Header.Set("Authorization", caller.Authorization)
 	status, _ = ask(server.transports.Load().trials, r, nil) // the caller's own request will meet the error

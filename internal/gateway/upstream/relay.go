@@ -44,7 +44,7 @@ func (s *Set) Start(r *Relay) {
 		return
 	}
 	r.owed = true
-	r.Server.owed[r.Kind].Add(1)
+	r.Server.owed[r.Kind].Add()
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
 
@@ -105,7 +105,7 @@ type relayReceiver Relay
 func (r *relayReceiver) settle() {
 	if r.owed {
 		r.owed = false
-		r.Server.owed[r.Kind].Add(-1)
+		r.Server.owed[r.Kind].Settle()
 	}
 }
 

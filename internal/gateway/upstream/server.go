@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/debt"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
 )
@@ -41,7 +42,7 @@ type Server struct {
 	transports atomic.Pointer[transports]
 	health     atomic.Int32
 	believes   atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
-	owed       [apicall.Kinds]atomic.Int32           // requests whose answers have not begun
+	owed       [apicall.Kinds]debt.Debt              // requests whose answers have not begun
 	failedDial atomic.Pointer[failedDial]
 }
 
@@ -63,8 +64,8 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	} else {
 		return nil, ErrUnsent
 	}
-	s.owed[kind].Add(1)
-	defer s.owed[kind].Add(-1)
+	s.owed[kind].Add()
+	defer s.owed[kind].Settle()
 	return s.transports.Load().of(r, kind, caller).RoundTrip(r)
 }
 

@@ -18,6 +18,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -125,6 +126,9 @@ func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller) (
 	return response, from, err
 }
 
+// An apiserver that has answered no Lease for this long gets none while another does.
+const leaseSilence = 10 * time.Millisecond
+
 // choose returns, of the fittest apiservers, the one that owes the fewest answers. One that freezes
 // soon owes the most, so it is left even before a probe has failed.
 func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server) (best *Server) {
@@ -135,8 +139,11 @@ func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server)
 		if !o.General && kind != apicall.Lease || caller.User != nil && o.believes.Load() == nil || slices.Contains(tried, o) {
 			continue
 		}
-		fitness, owed := 2*o.health.Load(), o.owed[kind].Load()
-		if o.forLeases && kind == apicall.Lease {
+		fitness, owed := 4*o.health.Load(), o.owed[kind].Owed()
+		if kind == apicall.Lease && o.forLeases {
+			fitness += 2
+		}
+		if kind == apicall.Lease && !o.owed[kind].SilentFor(leaseSilence) {
 			fitness++
 		}
 		if best == nil || fitness > bestFitness || fitness == bestFitness && owed < bestOwed {
