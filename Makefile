@@ -31,9 +31,10 @@ TEST := go test -count=1 -timeout 30m
 # With fewer than four cores, packages that run clusters take turns, since the loads of two would starve each other.
 IN_TURN := $(if $(filter 1 2 3,$(shell nproc 2>/dev/null)),-p 1)
 
-# The packages' own tests, and then real clusters: beside etcd, and killed under load. Two cores take a few minutes.
+# The packages' own tests, and then real clusters: beside etcd, and killed under load. Two cores take under ten minutes.
+# The test of `go install` compiles every dependency again, which takes two cores minutes, so only test-packages runs it.
 test:
-	$(TEST) ./...
+	$(TEST) -skip TestGoInstall ./...
 	cd conformance && $(TEST) ./differential && $(TEST) ./faults -run EverythingIsKilled
 
 # Its parts starve each other if they share cores. .ci/run has them side by side on cores of their own.

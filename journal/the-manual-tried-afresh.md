@@ -5,7 +5,8 @@ Its procedures had tests, but those are written by someone who knows what to typ
 
 **Method.** A model that had read only the README, the manual and the programs' help ran 15a67c4c in six network namespaces, with TLS, kube-apiserver and kube-controller-manager 1.34.3.
 It imported an etcd, ran the gateway in both modes, added, drained and removed machines, let one die and heal, changed stripes, upgraded, backed up continuously, and undid a deleted namespace.
-It also typed about 40 cluster files and 40 command lines with ordinary slips. Every procedure worked in the end. No kubelet, systemd or load balancer was run.
+It also typed about 40 cluster files and 40 command lines with ordinary slips. On the mended build it then upgraded from 5fccd61, joined, replaced and removed machines, found a slow request, and replaced the authority.
+Every procedure worked in the end. No kubelet, systemd or load balancer was run.
 
 ## The one that lost something
 
@@ -30,6 +31,7 @@ The store cannot mend this, since those deletes are proper writes of a client th
 | `plan --config FILE` and `certs FILE` gave no usage, and an unknown setting named no known one | Both errors now do |
 | A good first start of `host` printed nothing | It prints one line |
 | The store's `ca.crt` was to be copied into a directory that has Kubernetes' own | The manual gives the paths |
+| A machine's `cluster.yaml`, taken in place of a lost file, has that machine's paths in `tls` | The manual says to put that section back |
 | A first start by hand, as root, would leave files that the service's user cannot open | The manual starts the service with the file `init` |
 
 ## Options
