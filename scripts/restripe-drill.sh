@@ -9,6 +9,7 @@ set -euo pipefail
 : "${KEYSPACE:=bin/keyspace}"
 : "${PORT:=23790}" # the first of 200
 : "${DURATION:=45s}"
+: "${AFTER:=true}" # a command that is given the cluster's directory
 from=$1 to=$2 rate=$3 dir=$(mktemp -d) hosts=()
 trap 'kill "${hosts[@]}"; wait; rm -r "$dir"' EXIT
 
@@ -31,4 +32,5 @@ sed -i "s/events, stripes: $from/events, stripes: $to/" "$dir/cluster.yaml"
 "$KEYSPACE" apply --config "$dir/cluster.yaml" | grep -v ' will '
 kill -0 $drill || echo "the flood ended before the change did"
 wait $drill || true
+$AFTER "$dir"
 jq -c '{passed, errors, wrong} + (.flows | {events, leases} | map_values({offered, stored, refused, unknown, delivered, write_p99_ms, write_max_ms}))' "$dir/report.json"

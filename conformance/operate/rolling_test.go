@@ -105,6 +105,10 @@ func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 		}
 	}
 	u.change("check")
+
+	u.edit("events, stripes: 2", "events, stripes: 1")
+	u.change("apply")
+	u.expectVersion(harness.NextVersion)
 }
 
 func filesIn(t *testing.T, dir string) map[string]string {

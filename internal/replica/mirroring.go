@@ -67,7 +67,7 @@ func (f *mirrorFeed) round() (hurry bool) {
 	defer cancel()
 	reply := f.order.Read(ctx, shardclient.Read{Op: shardapi.OpEditions})
 	shard, err := shardapi.ParseEditions(reply.Body)
-	if reply.Code != shardapi.OK || err != nil {
+	if reply.Code != shardapi.OK || err != nil || f.versions.require(shard.Version) != nil {
 		return false
 	}
 	before := f.progress()

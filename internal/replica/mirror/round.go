@@ -37,11 +37,11 @@ type Round struct {
 	Read        shardapi.MirrorRead
 	MinRevision int64
 
-	shard shardapi.Editions
-	at    shardapi.MirrorPlace
-	kind  shardapi.MirrorStepKind // 0 for no step
-	from  int64                   // of a BeginMirror
-	note  shardapi.MirrorNote
+	shard     shardapi.Editions
+	at        shardapi.MirrorPlace
+	kind      shardapi.MirrorStepKind // 0 for no step
+	from, try int64                   // of a BeginMirror
+	note      shardapi.MirrorNote
 	// noting says that the note is due, if the round leaves the mirror level.
 	switched, noting bool
 }
@@ -58,7 +58,10 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 		r.replay(shard.SwitchedAt)
 	case r.switched: // only a recovery takes a mirror back so far
 	case at.Next == 0 || at.Next < shard.Kept: // a recovery of any source moves Kept past all that it may have lost
-		r.kind, r.from = shardapi.BeginMirror, r.base(at.Begun+1)
+		if r.try = at.Begun + 1; at.Next != 0 && at.Next>>shardapi.EpochShift != shard.Kept>>shardapi.EpochShift {
+			r.try = 0 // a recovery has passed it, and may do so once more, which does not show that it is slow
+		}
+		r.kind, r.from = shardapi.BeginMirror, r.base(r.try)
 	case !at.Leased:
 		r.kind, r.Sources, r.MinRevision, r.Read.MaxBytes = shardapi.LeaseMirror, []int{Order}, shard.Revision, stepBytes
 		return r
@@ -161,9 +164,9 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 	step, to := &shardapi.MirrorStep{Kind: r.kind, From: r.at, Compacted: r.shard.Compacted, KVs: page.KVs}, r.at
 	switch to.Steps++; {
 	case r.kind == shardapi.BeginMirror && r.from <= 1: // the shard has all its history, and began with no keys
-		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: 2, NextLease: math.MinInt64, Exact: true}
+		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: r.try, Next: 2, NextLease: math.MinInt64, Exact: true}
 	case r.kind == shardapi.BeginMirror:
-		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: to.Begun + 1, Next: r.from, NextLease: math.MinInt64, Cursor: []byte{0}}
+		to = shardapi.MirrorPlace{Steps: to.Steps, Begun: r.try, Next: r.from, NextLease: math.MinInt64, Cursor: []byte{0}}
 	case len(r.Sources) == 0:
 		to.Level = true
 	case r.Read.Through == 0:

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -25,4 +27,20 @@ func TestSourcesHaveEveryKeyOfAStripeAndEachHasSome(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRecoveriesDoNotMakeAMirrorGiveUpTheHistory(t *testing.T) {
+	c := newChange(t)
+	c.do(shardapi.OpPlanEdition, edition.Append(nil))
+	for epoch := range uint64(2 * triesFromCompaction) {
+		c.do(shardapi.OpNewEpoch, codec.AppendUint(nil, 1+epoch))
+		c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("key")))
+		c.round(stepBytes)
+	}
+	for range 10 {
+		if !c.round(stepBytes) {
+			return
+		}
+	}
+	t.Error("the switch waits for a compaction")
 }

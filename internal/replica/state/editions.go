@@ -193,7 +193,7 @@ func (o *ordering) dropOwnKeys() (more bool) {
 
 func (x *execution) appendEditions() shardapi.Code {
 	o := &x.store.ordering
-	e := shardapi.Editions{Serving: o.edition(), Planned: o.planned, SwitchedAt: o.switchedAt, Revision: x.revision, Compacted: x.compacted, Kept: x.kept}
+	e := shardapi.Editions{Serving: o.edition(), Planned: o.planned, SwitchedAt: o.switchedAt, Revision: x.revision, Compacted: x.compacted, Kept: x.kept, Version: x.version}
 	if len(o.notes) > 0 {
 		e.Waiting = o.whyNotSwitch()
 	}

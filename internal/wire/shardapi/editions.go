@@ -4,6 +4,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A shard changes its number of stripes by changing all of them, for those of a new edition.
@@ -62,19 +63,21 @@ type Editions struct {
 	Serving, Planned          Edition
 	SwitchedAt                int64 // the last revision of the edition before, until every stripe of Serving has opened; then 0
 	Revision, Compacted, Kept int64
-	Waiting                   string // why it does not switch to Planned
+	Waiting                   string         // why it does not switch to Planned
+	Version                   version.Number // in force, which mirrors must take up
 }
 
 // Append appends the encoding to b.
 func (e Editions) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(e.Planned.Append(e.Serving.Append(b)), e.SwitchedAt), e.Revision)
-	return codec.AppendBytes(codec.AppendInt(codec.AppendInt(b, e.Compacted), e.Kept), e.Waiting)
+	return codec.AppendUint(codec.AppendBytes(codec.AppendInt(codec.AppendInt(b, e.Compacted), e.Kept), e.Waiting), uint64(e.Version))
 }
 
 // ParseEditions decodes what Editions.Append wrote.
 func ParseEditions(b []byte) (Editions, error) {
 	r := codec.NewReader(b)
 	e := Editions{Serving: ReadEdition(&r), Planned: ReadEdition(&r), SwitchedAt: r.Int(), Revision: r.Int(), Compacted: r.Int(), Kept: r.Int(), Waiting: string(r.Bytes())}
+	e.Version = version.Number(r.Uint())
 	return e, r.Err()
 }
 
