@@ -10,6 +10,7 @@ set -euo pipefail
 : "${KEYSPACE:=bin/keyspace}" # the generator
 : "${STORE:=$KEYSPACE}"
 : "${SECONDS_EACH:=4}" # for which each load is measured
+: "${IDLE_AFTER:=10}"  # seconds, by when stripes doze
 : "${DURING:=true}"    # a command to run meanwhile, which is given the cluster's directory
 all=$(taskset -pc $$ | sed 's/.* //')
 : "${STORE_CORES:=$all $all $all}" # a list of cores for each store
@@ -77,6 +78,7 @@ measure() { # NAME
 }
 
 await_health
+sleep "$IDLE_AFTER"
 measure idle
 for rate in "${@:3}"; do
 	rm -f "$dir/drill.log"

@@ -50,7 +50,7 @@ func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower,
 }
 
 func (f *follower) run(ctx context.Context) {
-	for failing := false; pause.For(ctx, followPoll); {
+	for failing := false; pause.For(ctx, pause.ToBeat(followPoll)); {
 		_, err := f.refresh()
 		if err != nil && !failing {
 			f.log.Warn("cannot follow the cluster file", "error", err)

@@ -29,7 +29,7 @@ func (f *follower) followHearsay(ctx context.Context, client *adminapi.Client) {
 		defer cancel()
 		return client.Get(ctx, address, path, reply)
 	}
-	for pause.For(ctx, followPoll) {
+	for pause.For(ctx, pause.ToBeat(followPoll)) {
 		if err := get(f.self.Machine.AdminAddress, "/catalog/current", nil); err == nil || adminapi.StatusOf(err) == http.StatusNotFound { // the second is of a release with no catalog
 			continue
 		}

@@ -35,6 +35,9 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 	if c.stripe != nil { // one void write would have its whole entry skipped
 		c.proposer.Void(c.stripe.progress().Floor())
 	}
+	if from.Dozes.Load() {
+		from.queueBeacon(c.beaconLocked(c.now()))
+	}
 	c.proposer.Enqueue(&from.Router, received, c.now())
 	c.wakeProposerLocked()
 }
@@ -102,7 +105,9 @@ func (c *core) proposeNext() {
 	c.mu.Unlock()
 
 	entry := c.writeLimits().EncodeEntry(stamp, b.Commands(own, c.now()))
-	c.learner.count(b.Len(), len(entry))
+	if c.learner.count(b.Len(), len(entry)); c.stripe != nil {
+		entry = c.stripe.noter.Note(c.store.Load(), entry, b.Leases())
+	}
 	entry = c.versions.stamp(entry, c.store.Load().Stats().Version)
 	if c.stripe != nil {
 		entry = c.stripe.wrap(entry, b)

@@ -71,6 +71,9 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 			return
 		}
 		q, err := r.take(kind, payload)
+		if c.stripe != nil && q.Op != 0 {
+			c.stripe.rouseFor(q.ReadRequest)
+		}
 		switch {
 		case err != nil:
 			return

@@ -25,12 +25,16 @@ type router struct {
 	conn     *link.Conn
 	claim    *claim
 	beaconAt time.Duration // guarded by the core's lock
+	excused  bool          // likewise: that beacon said that the next would be late
 	// accounted is how much had been received at the last frame's end or the last beacon.
 	accounted atomic.Int64
 }
 
 func (r *router) beaconDue(received int64, now time.Duration) bool {
 	since := now - r.beaconAt
+	if r.excused && r.Dozes.Load() { // it gets one with the answer to each report
+		return since >= beaconEvery+dozingBeatEvery
+	}
 	return r.beaconAt == 0 || since >= beaconEvery || since >= arrivingBeaconEvery && received-r.accounted.Load() >= arrivingBytes
 }
 
@@ -57,6 +61,7 @@ func (c *core) serveRouter(conn *link.Conn, cl *claim) {
 	for {
 		kind, payload, err := conn.Receive()
 		if r.accounted.Store(conn.ReceivedBytes()); err == nil {
+			c.rouse()
 			err = in.take(kind, payload)
 		}
 		if err != nil {
@@ -106,6 +111,12 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.pass()
 	}
 	in.received.Add(&in.from.Router, &w)
+	if op := w.Command.Op; in.stripe != nil && (op == shardapi.OpPut || op == shardapi.OpTxn) {
+		in.received.NameLeases(&in.request)
+	} else if op == shardapi.OpReport {
+		report, _ := shardapi.ParseReport(w.Command.Body) // the state refuses a malformed one
+		in.from.Dozes.Store(report.Dozes)
+	}
 	return nil
 }
 
@@ -171,15 +182,13 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	return in.afford(w)
 }
 
-// sendBeaconsLocked sends a beacon to each router that is due one, or to all.
-func (c *core) sendBeaconsLocked(all bool) {
-	now := c.now()
+func (c *core) beaconLocked(now time.Duration) shardapi.Beacon {
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.lookout.stopped.Load(), LinkTaken: c.relayer.linkTaken(),
-		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
+		Dozing: c.role.dozing, Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),
 		Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),
 	}
@@ -187,17 +196,29 @@ func (c *core) sendBeaconsLocked(all bool) {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false
 	}
 	beacon.LinkCritical = c.link.carriesCriticalLeader(beacon.Serving && c.self.Shard.Class.Policy().Protected)
+	return beacon
+}
+
+// sendBeaconsLocked sends a beacon to each router that is due one, or to all.
+func (c *core) sendBeaconsLocked(all bool) {
+	now := c.now()
+	beacon := c.beaconLocked(now)
 	for r := range c.routers {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() && c.sharesFeeds() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)
 		}
-		if !all && !r.beaconDue(r.conn.ReceivedBytes(), now) {
-			continue
+		if all || r.beaconDue(r.conn.ReceivedBytes(), now) {
+			r.queueBeacon(beacon)
+			r.conn.Flush()
 		}
-		r.beaconAt, beacon.SilentFor = now, r.conn.SilentFor()
-		r.accounted.Store(r.conn.ReceivedBytes())
-		r.conn.Send(shardapi.FrameBeacon, beacon.Append)
 	}
+}
+
+func (r *router) queueBeacon(b shardapi.Beacon) {
+	b.SilentFor, b.Dozing = r.conn.SilentFor(), b.Dozing || r.Dozes.Load() && b.Serving
+	r.beaconAt, r.excused = b.Clock, b.Dozing
+	r.accounted.Store(r.conn.ReceivedBytes())
+	r.conn.Queue(shardapi.FrameBeacon, b.Append)
 }
 
 // sharesFeeds reports whether routers choose which of the group's replicas sends them changes.

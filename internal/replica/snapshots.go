@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/threads"
 )
 
@@ -85,11 +86,9 @@ func (s *saver) takeSnapshot(ctx context.Context, take func(*state.Store) *state
 
 // loop saves a snapshot whenever one is due, or wanted.
 func (s *saver) loop(wanted func() bool) {
-	ticker := time.NewTicker(snapshotCheckEvery)
-	defer ticker.Stop()
 	growth := logGrowth{at: s.now(), bytes: s.log.Sizes().SinceSnapshot}
 	var retryAt time.Duration
-	for s.await(ticker.C) {
+	for s.await(time.After(pause.ToBeat(snapshotCheckEvery))) {
 		if damage := s.log.CheckFiles(); damage != nil {
 			s.mendFiles(damage)
 		}

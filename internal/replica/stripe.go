@@ -41,11 +41,13 @@ const (
 type stripe struct {
 	*core
 	order *shardclient.Client
+	noter state.LeaseNoter // the propose loop's
 
 	unreported   chan struct{}
 	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
 	compactTo    atomic.Int64  // for the next report, or 0
 	disowned     atomic.Bool   // the ordering group refused the last report
+	learnedAt    atomic.Int64  // when it last followed an answer of the ordering group
 	lookout      stripeLookout
 	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
 
@@ -64,6 +66,7 @@ func (c *core) newStripe() *stripe {
 	return &stripe{
 		lookout: stripeLookout{ranAt: now, movedAt: now, reachedAt: now},
 		core:    c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
+		noter: state.LeaseNoter{Stripes: c.self.Shard.Edition.Stripes, MostUnused: state.MostUnusedLeases},
 		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
 		order: shardclient.New(shardclient.Options{
 			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Reports: true, RestAfter: orderRestsAfter,
@@ -182,7 +185,7 @@ func (s *stripe) learn(l *orderReply, answerer state.Answerer) error {
 		}
 	}
 	err := store.Learn(l.Directives, answerer)
-	if store.Behind() {
+	if s.learnedAt.Store(int64(s.now())); store.Behind() {
 		signal(s.proposer.wake)
 	}
 	return err
@@ -203,7 +206,7 @@ func (s *stripe) reportLoop() {
 		if _, mirrors := p.Mirror(); mirrors || !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact = s.compactTo.Swap(0)
+		report.Compact, report.Dozes = s.compactTo.Swap(0), s.doze.on.Load()
 		if all := s.lookout.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged
 		}

@@ -49,10 +49,15 @@ func (s *stripe) lookOutLocked(n *consensus.Node, now time.Duration) {
 	l.followSpread(n.HeldByAll(), p.Report)
 
 	order, patience := s.order.View(), strandedAfter
-	if order.Healthy || order.Resting {
+	reached := order.Healthy || order.Resting
+	if reached || n.Dozing() { // which has not looked for a while
 		l.reachedAt = now
-	} else {
+	}
+	if !reached {
 		s.order.Wake() // so that it rests only after reaching the group
+	}
+	if _, mirrors := p.Mirror(); !reached || mirrors || now-l.ranAt > strandedAfter*3/4 {
+		n.Rouse()
 	}
 	if !leads {
 		patience /= 2

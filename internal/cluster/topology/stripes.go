@@ -23,6 +23,11 @@ func (s *Shard) Served() *Shard {
 // Wide reports whether s is one of a flood's many stripes. A router then uses its leader and at most one follower.
 func (s *Shard) Wide() bool { return s.Whole != nil && s.Class.Policy().Wide(s.Edition.Stripes) }
 
+// Dozes reports whether s is one of many stripes, which slow down while nobody uses them. A silent leader then takes longer to replace.
+func (s *Shard) Dozes() bool {
+	return s.Whole != nil && !s.Class.Policy().Protected && s.Edition.Stripes >= manyStripes
+}
+
 // LeadersOnly reports whether s is Wide, and routers use no follower, since every machine has a leader to keep it busy.
 func (s *Shard) LeadersOnly() bool {
 	return s.Wide() && s.StripesPerMachine > float64(len(s.Replicas))-0.5

@@ -89,7 +89,7 @@ func Of(c *topology.Cluster, shard *topology.Shard, here Size) replica.Share {
 	if len(shard.Stripes) > 0 {
 		leases := int64(orderBudget * quota.LeaseParts)
 		for _, stripe := range shard.Stripes {
-			leases = min(leases, Of(c, stripe, here).BudgetBytes*state.LeaseBytes/state.StripeLeaseBytes)
+			leases = min(leases, Of(c, stripe, here).BudgetBytes*int64(len(shard.Stripes))*state.LeaseBytes/state.StripeLeaseBytes)
 		}
 		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory, LeaseBudgetBytes: leases}
 	}

@@ -33,6 +33,7 @@ type Message struct {
 	Proven      bool
 	BehindGap   bool
 	Idle        bool // the sender leads, and beats slowly
+	Drowsy      bool // the sender dozes, or would if its leader did
 
 	DiskTicks, ApplyTicks int           // the ages of the sender's oldest jobs
 	Lateness              int           // see Node.Late
@@ -97,7 +98,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, m.Held, m.QuorumHeld, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.BehindGap, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, m.Held, m.QuorumHeld, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.BehindGap, m.Idle, m.Drowsy)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -143,7 +144,7 @@ func ParseMessage(b []byte) (Message, error) {
 	m := Message{
 		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), AppliedTerm: r.Uint(), Held: r.Uint(), QuorumHeld: r.Uint(),
 		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()),
-		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), BehindGap: r.Bool(), Idle: r.Bool(),
+		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), BehindGap: r.Bool(), Idle: r.Bool(), Drowsy: r.Bool(),
 	}
 	switch kind := r.Byte(); kind {
 	case plainMessage:

@@ -65,6 +65,8 @@ type Config struct {
 	Clock func() time.Time
 	// Hasty gives up on a silent leader sooner.
 	Hasty bool
+	// Dozes lets a group that nobody uses slow down. See doze.go.
+	Dozes bool
 	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
 	// an absence, that much is read from the log within one step, and queued ahead of any heartbeat.
 	InflightBytes uint64
@@ -82,6 +84,9 @@ type Node struct {
 	rolls     []roll
 	deafUntil int  // see StandDown
 	leaping   *gap // while the library takes a leap
+
+	dozes, dozing bool
+	rousedAt      int
 
 	messageBytes uint64
 	leapBytes    int64
@@ -114,7 +119,7 @@ func assemble(c Config) *Node {
 		v.minTimeout = hastyTicks
 	}
 	v.timeout, v.members = v.minTimeout, membership{self: c.ID, listed: c.Members}
-	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs}
+	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs, dozes: c.Dozes}
 	n.messageBytes, n.leapBytes = min(maxMessageBytes, c.InflightBytes/4), c.LeapBytes
 	n.keeper = keeper{view: v, kept: map[uint64]keptToken{}, clock: c.Clock}
 	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
@@ -212,7 +217,9 @@ func (n *Node) tickLeader() {
 	if !n.election.keepsQuorum() {
 		return
 	}
-	if n.now%n.heartbeatEvery() == 0 {
+	if !n.dozing && n.mayDoze() {
+		n.setDozing(true)
+	} else if n.now%n.heartbeatEvery() == 0 {
 		n.stepLocal(raftpb.MsgBeat, 0)
 	}
 	n.countHolders()
@@ -227,7 +234,7 @@ func (n *Node) tickLeader() {
 // leadershipChanged runs when the role, the term or the known leader has changed.
 func (n *Node) leadershipChanged(newTerm bool) {
 	n.reads.failReads()
-	n.idle, n.changes = false, changes{}
+	n.idle, n.dozing, n.rousedAt, n.changes = false, false, n.now, changes{}
 	n.recovery.changedAt, n.election.headway = n.now, headway{at: n.now}
 	n.policy.startPolicy()
 	n.keeper.noteLeader()
@@ -260,7 +267,7 @@ func (n *Node) Step(m Message) {
 		}
 		return
 	}
-	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
+	from.applied, from.proven, from.unreached, from.drowsy = m.Applied, m.Proven, m.Unreached, m.Drowsy
 	from.held, from.behindGap, n.quorumHeld = m.Held, m.BehindGap, max(n.quorumHeld, m.QuorumHeld)
 	from.diskTicks, from.applyTicks, from.lateness, from.distance = m.DiskTicks, m.ApplyTicks, m.Lateness, m.Distance
 	n.learnCommit(Position{Term: m.AppliedTerm, Index: m.Applied})
@@ -312,7 +319,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	n.stepLibrary(m)
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
-		n.idle = idle
+		n.idle, n.dozing = idle, from.drowsy
 		n.election.heardLeader()
 	}
 }
@@ -374,6 +381,7 @@ func (n *Node) PeerLost(id uint64) {
 	if n.retired {
 		return
 	}
+	n.rousedAt = n.now
 	n.raft.ReportUnreachable(id)
 	n.election.leaderGone(id, "its connection closed")
 	n.flush()
@@ -417,6 +425,7 @@ func (n *Node) flush() {
 		}
 	}
 	n.fillGap()
+	n.wakeIfNeeded()
 }
 
 func (n *Node) dispatch(m *raftpb.Message) {
@@ -470,6 +479,6 @@ func (n *Node) sign(m Message) Message {
 	m.AppliedTerm, m.Lateness, m.Distance = n.applied.Term, n.examiner.lateness, n.examiner.distance
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
 	m.Held, m.QuorumHeld, m.BehindGap = n.held(), n.quorumHeld, n.behindGap()
-	m.Idle = n.idle && n.role == raft.StateLeader
+	m.Idle, m.Drowsy = n.idle && n.role == raft.StateLeader, n.dozing || n.role != raft.StateLeader && n.drowsy()
 	return m
 }

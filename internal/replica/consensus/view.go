@@ -46,6 +46,7 @@ type peer struct {
 	heardAt               int // its last Raft message
 	applied, held         uint64
 	proven, behindGap     bool
+	drowsy                bool
 	diskTicks, applyTicks int // the ages of its oldest jobs
 	lateness              int
 	distance              time.Duration

@@ -111,7 +111,9 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 		received.turnAway(Crowded)
 		return
 	}
-	p.busyAt = now
+	if !from.Dozes.Load() {
+		p.busyAt = now
+	}
 	p.dropVoid(received)
 	if p.recalls.admit(from, received, now); received.Len() == 0 {
 		return

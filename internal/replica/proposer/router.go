@@ -1,6 +1,8 @@
 package proposer
 
 import (
+	"sync/atomic"
+
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -18,6 +20,8 @@ type Router struct {
 	Conn Conn
 	// SendLarge, if it is set, takes the answers that need several pieces. Their bodies are valid during the call only.
 	SendLarge func(shardapi.WriteAnswer)
+	// Dozes is set while it is a dozing stripe, whose reports leave the group idle.
+	Dozes atomic.Bool
 
 	credit  *admission.Credit // whose the account is
 	account admission.Account

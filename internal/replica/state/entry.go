@@ -17,7 +17,7 @@ import (
 	"example.com/keyspace.git/internal/wire/version"
 )
 
-// An entry, after any version.Stamp, is a format byte, the shard's clock as a varint, and then commands,
+// An entry, after any version.Stamp and leaseNote, is a format byte, the shard's clock as a varint, and then commands,
 // either as they are or as one S2 block. In a split entry the commands' packed values
 // come before that block, together and after their length, so that nobody packs them again.
 const (
@@ -138,6 +138,7 @@ func (d *DecodedEntry) Decode(entry []byte) (err error) {
 	if d.version, entry, err = version.CutStamp(entry); err != nil {
 		return err
 	}
+	_, entry = cutLeaseNote(entry)
 	r := codec.NewReader(entry)
 	format := r.Byte()
 	d.clock = time.Duration(r.Int())

@@ -8,7 +8,7 @@ import (
 	"github.com/tidwall/btree"
 )
 
-// A leaseIndex has leases by ID. Every stripe holds all of its shard's, so those are kept small.
+// A leaseIndex has leases by ID. A flood's leases have keys in most stripes, so a stripe's are kept small.
 type leaseIndex struct{ tree *btree.BTreeG[leaseSlot] }
 
 // A leaseSlot has all that a stripe knows of a lease. Any other lease is in whole, which is never changed.

@@ -11,7 +11,7 @@ import (
 )
 
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
-// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, and floor.go for writes that were given up.
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, unusedleases.go for the leases that stripes forget, and floor.go for writes that were given up.
 
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
@@ -40,9 +40,10 @@ type ledger struct {
 	last    int64         // the last revision that it was given
 	heardAt time.Duration
 	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
-	orphaned bool
-	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
-	floor    toldFloor
+	orphaned  bool
+	claimed   *shardapi.Report // with which it waits for other orphans to rejoin; never changed
+	reporting *shardapi.Report // whose entries are being given revisions; it counts only within one command
+	floor     toldFloor
 	// Until its reports are permitted, it may have these.
 	permitted bool
 	exclusion
@@ -177,7 +178,9 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 			o.announced = nil
 		}
 	}()
-	l.heardAt, l.keepsPast, l.dated = o.clock, !r.Unclaimed, !r.Undated
+	if l.heardAt, l.keepsPast, l.dated, l.reporting = o.clock, !r.Unclaimed, !r.Undated, &r; r.Dozes {
+		l.heardAt += shardapi.DozeFor
+	}
 	l.forget(r.Everywhere)
 	l.dropLogged(r.Logged)
 	o.payOwed(l)
@@ -199,6 +202,7 @@ func (o *ordering) order(l *ledger, through shardapi.Mark) {
 	if through.Index <= l.ordered.Index {
 		return
 	}
+	o.tellWantedLeases(l)
 	l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: o.revision, Compacted: o.compacted, Through: through})
 	if slots := through.Slots - l.ordered.Slots; slots > 0 {
 		o.revision += slots - 1

@@ -314,6 +314,7 @@ func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
 func (o *ordering) reissue(l *ledger, waiting *unrun) {
 	old, r, shared := *l, l.claimed, l.shared()
 	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: o.clock, keepsPast: true, permitted: !r.Unpermitted, exclusion: old.outlasting(), tickets: old.tickets}
+	defer func() { l.reporting = r }() // until then, the directives that it repeats bring the leases that its entries want
 	if l.inherit(&old); l.dated {
 		o.beginEra(l)
 	}
@@ -323,6 +324,7 @@ func (o *ordering) reissue(l *ledger, waiting *unrun) {
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
 	if first := old.leaseChanges.first(); shared+uint64(len(old.queue)) < old.issued && (first == 0 || first > shared+1 || old.lostThrough > shared) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: o.leases.told()})
+		l.reporting = r
 	}
 	for _, d := range old.followable(*waiting) {
 		l.issueAsBefore(d, waiting)

@@ -27,6 +27,7 @@ type loneStripe struct {
 	permit     shardapi.Permit // that its writes carry
 	former     bool            // it reports as a build with exclusions did
 	beforeSkip shardapi.Mark   // for such reports
+	noter      *LeaseNoter     // or nil, if it forgets no lease
 }
 
 func newStripedShard(t *testing.T, stripes int) *stripedShard {
@@ -52,7 +53,11 @@ func (st *loneStripe) commit(commands ...shardapi.Command) {
 	if slices.ContainsFunc(p.unlogged, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries }) {
 		st.beforeSkip = p.Held
 	}
-	if err := st.Hold(p.Held.Index+1, st.epoch+1, p.Wrap(entryOf(0, commands...), st.epoch, len(commands), permit), nobodyWaits); err != nil {
+	entry := entryOf(0, commands...)
+	if st.noter != nil {
+		entry = st.noter.Note(st.Store, entry, leasesNamedBy(commands))
+	}
+	if err := st.Hold(p.Held.Index+1, st.epoch+1, p.Wrap(entry, st.epoch, len(commands), permit), nobodyWaits); err != nil {
 		st.Fatal(err)
 	}
 }
@@ -141,7 +146,10 @@ func (s *stripedShard) contents() string {
 		for _, kv := range kvs {
 			all = append(all, string(kv.Key))
 		}
-		if !slices.Equal(st.leases.told(), s.leases.told()) {
+		forgotten := func(l shardapi.LeaseTTL) bool {
+			return st.noter != nil && !st.leases.exists(l.ID) && st.Progress().Horizon.Keeper(l.ID) != st.stripe.number
+		}
+		if !slices.Equal(st.leases.told(), slices.DeleteFunc(s.leases.told(), forgotten)) {
 			s.Errorf("a stripe has the leases %v, and its ordering group %v", st.leases.told(), s.leases.told())
 		}
 	}
@@ -242,15 +250,17 @@ func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {
 			s.recoverStripe(s.stripes[0], s.stripes[0].disk())
 		}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := newStripedShard(t, 2)
-			s.settle()
-			c.play(s)
-			s.settle()
-			if got := s.contents(); got != c.want {
-				t.Errorf("the shard has %s, want %s", got, c.want)
-			}
-		})
+		for _, newShard := range []func(*testing.T, int) *stripedShard{newStripedShard, newForgetfulShard} {
+			t.Run(name, func(t *testing.T) {
+				s := newShard(t, 2)
+				s.settle()
+				c.play(s)
+				s.settle()
+				if got := s.contents(); got != c.want {
+					t.Errorf("the shard has %s, want %s", got, c.want)
+				}
+			})
+		}
 	}
 }
 

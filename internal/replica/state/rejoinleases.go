@@ -36,17 +36,13 @@ func (s *Store) MayLackLease(c *shardapi.Command) bool {
 }
 
 // learn brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
-// takes proof: the best informed stripe lacks it, and every stripe that has it stopped before that one did.
+// takes proof: its judge lacks it, and every stripe that has it stopped before that one did.
 func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 	witnesses := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return !l.overtaken() })
 	if len(witnesses) == 0 {
 		return
 	}
-	best := slices.MaxFunc(witnesses, func(a, b *ledger) int { return cmp.Compare(a.claimed.Claim.Informed, b.claimed.Claim.Informed) })
-	lives := map[int64]bool{}
-	for id := range best.owedLeases {
-		lives[id] = true
-	}
+	judgeOf, lives := judges(witnesses), map[int64]bool{}
 	granted := map[int64]shardapi.LeaseTTL{}
 	for _, l := range witnesses {
 		claim, ended := l.claimed.Claim, map[int64]bool{}
@@ -54,8 +50,8 @@ func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 			ended[id] = true
 		}
 		for _, held := range claim.Leases {
-			if l != best && claim.Revision < best.claimed.Claim.Informed {
-				break
+			if judge := judgeOf(held.ID, held.Granted); judge != nil && l != judge && claim.Revision < judge.claimed.Claim.Informed {
+				continue
 			}
 			if lives[held.ID] = true; !ended[held.ID] && held.Granted >= granted[held.ID].Granted {
 				granted[held.ID] = held
@@ -63,7 +59,11 @@ func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 		}
 	}
 	for _, l := range ls.byID.Items() {
-		if !lives[l.id] && !l.closed {
+		judge := judgeOf(l.id, l.date)
+		if judge == nil || lives[l.id] || l.closed {
+			continue
+		}
+		if _, neverTold := judge.owedLeases[l.id]; !neverTold {
 			ls.end(l)
 			ls.unlist(l.id)
 		}
@@ -85,6 +85,22 @@ func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 			}
 			ls.renew(lease{id: id, serial: serial, ttl: held.TTL, date: held.Granted}, now)
 		}
+	}
+}
+
+// judges returns a function that finds the witness which can say whether a lease has ended, or nil.
+// That is the best informed one, unless it may have forgotten the lease.
+func judges(witnesses []*ledger) func(id, date int64) *ledger {
+	best := slices.MaxFunc(witnesses, func(a, b *ledger) int { return cmp.Compare(a.claimed.Claim.Informed, b.claimed.Claim.Informed) })
+	byStripe := map[int]*ledger{}
+	for _, l := range witnesses {
+		byStripe[l.claimed.Stripe] = l
+	}
+	return func(id, date int64) *ledger {
+		if horizon := best.claimed.Horizon; date < horizon.Before {
+			return byStripe[horizon.Keeper(id)]
+		}
+		return best
 	}
 }
 

@@ -62,6 +62,7 @@ type stripeRecords struct {
 	absences     []shardapi.Absence   // Claim.Absences
 	epochs       []shardapi.EpochEnd  // Claim.Epochs
 	lineage      shardapi.Lineage
+	sweep        leaseSweep
 	// ForgottenDelete is the revision of the last that has left deletes, or 0.
 	ForgottenDelete int64
 }
@@ -70,6 +71,8 @@ type stripeRecords struct {
 type backlog struct {
 	WaitingBytes  int64 // of the entries that it holds and has not run
 	unloggedBytes int
+	wanted        []int64 // by the notes of those entries, in their order
+	noted         int     // how many of them have a note
 	// FloorKept is the number of the last KeepFloor, if the log may lack that. A linearizable read must wait until it is logged.
 	FloorKept uint64
 	// RepeatedDelete is the first revision of the last range delete that it has only as a repeat, or 0. That has no Places for other stripes.
@@ -85,6 +88,7 @@ func (b *backlog) noteDelete(d shardapi.Directive) {
 type heldEntry struct {
 	mark  shardapi.Mark
 	entry []byte
+	note  leaseNote
 }
 
 // Progress describes a stripe after some Hold or Learn.
@@ -127,8 +131,17 @@ func (s *Store) Progress() *Progress {
 }
 
 func (st *stripe) publishProgress() {
+	horizon := st.sweep.horizon
+	for i := 0; st.noted > 0 && i < len(st.waiting); i++ {
+		if h := st.waiting[i].note.horizon; h.Before > horizon.Before {
+			horizon = h
+		}
+	}
 	old := st.progress.Swap(&Progress{
-		Report:      shardapi.Report{Edition: st.edition, Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, Entries: st.permitted},
+		Report: shardapi.Report{
+			Edition: st.edition, Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged,
+			Entries: st.permitted, Wanted: st.wanted, Horizon: horizon,
+		},
 		AwaitsOrder: st.epoch > 0 && st.done == st.epochBegan,
 		Outdated:    make(chan struct{}), revision: st.revision, kept: st.kept, standing: st.standing, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
 	})
@@ -196,7 +209,7 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	if st.held = (shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}); !permit.IsZero() {
 		st.permitted = append(st.permitted, shardapi.PermittedEntry{Before: before, At: st.held, Permit: permit})
 	}
-	st.keep(heldEntry{st.held, r.Rest()})
+	st.keep(st.held, r.Rest())
 	if epoch > s.epoch {
 		st.epochBegan = st.done
 		if err := s.change(func() { s.epoch = epoch }); err != nil {
@@ -206,9 +219,13 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	return st.runUnordered(answerer)
 }
 
-func (st *stripe) keep(e heldEntry) {
-	st.waiting = append(st.waiting, e)
-	st.WaitingBytes += int64(len(e.entry))
+func (st *stripe) keep(mark shardapi.Mark, entry []byte) {
+	_, unstamped, _ := version.CutStamp(entry) // Apply reports any fault
+	note, _ := cutLeaseNote(unstamped)
+	st.waiting, st.wanted = append(st.waiting, heldEntry{mark, entry, note}), append(st.wanted, note.wanted...)
+	if st.WaitingBytes += int64(len(entry)); note.horizon.Before != 0 {
+		st.noted++
+	}
 }
 
 // wantsEntry is Behind for a stripe. An entry does no chores until it runs, so one that waits is enough.
@@ -335,7 +352,11 @@ func (st *stripe) runHeld(d *shardapi.Directive, answerer Answerer) error {
 	if err := st.reach(d.Revision, d.Compacted); err != nil {
 		return err
 	}
+	var raised shardapi.LeaseHorizon
 	err := st.takeHeld(d, func(next heldEntry) error {
+		if next.note.sweeps {
+			raised = next.note.horizon
+		}
 		end := st.revision + next.mark.Slots - st.ran.Slots
 		answer, finish := answerer(next.mark.Index)
 		err := st.store.Apply(next.entry, answer)
@@ -347,8 +368,10 @@ func (st *stripe) runHeld(d *shardapi.Directive, answerer Answerer) error {
 		}
 		return st.reach(end, d.Compacted)
 	})
-	st.informed = st.revision
-	return err
+	if st.informed = st.revision; err != nil {
+		return err
+	}
+	return st.forgetUnusedLeases(raised)
 }
 
 // takeHeld hands over the entries that a directive is for, and then lets go of each.
@@ -358,8 +381,10 @@ func (st *stripe) takeHeld(d *shardapi.Directive, use func(heldEntry) error) err
 		if err := use(next); err != nil {
 			return err
 		}
-		st.waiting, st.ran = st.waiting[1:], next.mark
-		st.WaitingBytes -= int64(len(next.entry))
+		st.waiting, st.wanted, st.ran = st.waiting[1:], st.wanted[len(next.note.wanted):], next.mark
+		if st.WaitingBytes -= int64(len(next.entry)); next.note.horizon.Before != 0 {
+			st.noted--
+		}
 	}
 	for len(st.permitted) > 0 && st.permitted[0].At.Index <= st.ran.Index {
 		st.permitted = st.permitted[1:]

@@ -43,10 +43,11 @@ const (
 	touchedLeaseRecord     // likewise
 	retiredLedgerRecord    // likewise
 	retiredDirectiveRecord // of the last of those; likewise
+	leaseSweepRecord       // of a stripe; likewise
 )
 
 func isStripingRecord(kind byte) bool {
-	return stripeRecord <= kind && kind <= retiredDirectiveRecord && kind != datedLeaseRecord
+	return stripeRecord <= kind && kind <= leaseSweepRecord && kind != datedLeaseRecord
 }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
@@ -119,6 +120,10 @@ func (st *stripeRecords) write(out *blockWriter) {
 		out.record(deletesRecord)
 		out.block = codec.AppendBytes(out.block, st.deletes)
 	}
+	if st.sweep.horizon.Before != 0 {
+		out.record(leaseSweepRecord, etcdwire.Flag(st.sweep.underWay), st.sweep.next, int64(st.sweep.kept))
+		out.block = st.sweep.horizon.Append(out.block)
+	}
 	if st.ForgottenDelete != 0 {
 		out.record(forgottenRecord, st.ForgottenDelete)
 	}
@@ -184,7 +189,9 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 			number: int(r.Int()), done: r.Uint(), logged: r.Uint(), epochBegan: r.Uint(), held: shardapi.ReadMark(r), ran: shardapi.ReadMark(r),
 		})
 	case kind == heldEntryRecord && st != nil:
-		st.keep(heldEntry{shardapi.ReadMark(r), bytes.Clone(r.Bytes())})
+		st.keep(shardapi.ReadMark(r), bytes.Clone(r.Bytes()))
+	case kind == leaseSweepRecord && st != nil:
+		st.sweep = leaseSweep{underWay: r.Int() != 0, next: r.Int(), kept: int(r.Int()), horizon: shardapi.ReadLeaseHorizon(r)}
 	case kind == directiveRecord && st != nil:
 		d, ok := shardapi.ReadDirective(r)
 		st.unlogged = append(st.unlogged, d)

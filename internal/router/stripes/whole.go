@@ -19,10 +19,18 @@ func (c *Client) timeToLive(ctx context.Context, q shardclient.Read) shardapi.Re
 	const tries = 4 // the ID may be granted again each time
 	for try := 1; ; try++ {
 		reply, everywhere := c.gatherLease(ctx, q)
-		if everywhere || !q.Linearizable || try == tries {
+		if everywhere || !q.Linearizable || try == tries || c.livesSince(ctx, q.Body, reply.Revision) {
 			return reply
 		}
 	}
+}
+
+// livesSince reports whether the lease of a request has not ended since a revision. Any stripe that lacks it has then only forgotten it.
+func (c *Client) livesSince(ctx context.Context, request []byte, revision int64) bool {
+	id, _ := etcdwire.Int(request, 1)
+	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: id}.Append(nil), Linearizable: true})
+	f, err := shardapi.ParseLeaseFacts(reply.Body)
+	return reply.Code == shardapi.OK && err == nil && f.Kind != shardapi.NoLease && f.Kind != shardapi.ClosedPart && f.After <= revision
 }
 
 // gatherLease also reports whether every stripe that it asked has the lease.

@@ -31,6 +31,7 @@ type process struct {
 	conf      *roster.Roster  // at applied, or nil if that is not known
 	saving    *state.Snapshot // on its way to disk, or nil
 
+	slept     int      // ticks that a doze has left out
 	stopped   func()   // runs when a clean stop is over
 	deferred  []func() // steps that came due during a pause
 	diskJobs  []consensus.DiskJob
@@ -48,7 +49,7 @@ func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
 	p.proposer.Stripe(max(m.fellowStripes(), 1))
-	m.process = p
+	m.process, p.noter.Stripes = p, m.fellowStripes()
 	if p.beginOrdering(); m.shard != nil && m.shard.edition > 0 {
 		p.later(0, p.feedMirror)
 	}
@@ -59,7 +60,7 @@ func startProcess(m *machine, log *wal.Log) {
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id, "as", m.member), InflightBytes: cmp.Or(m.inflightBytes, 1<<20),
-		Hasty:     m.class().Policy().HastyElections,
+		Hasty: m.class().Policy().HastyElections, Dozes: m.dozes || m.fellowStripes() > 0,
 		Placement: m.placement(), Clock: m.sealClock,
 	})
 	must(err)
@@ -138,6 +139,10 @@ func (p *process) tick() {
 		return
 	}
 	p.later(p.tickEvery, p.tick)
+	if p.slept++; p.node.Dozing() && p.slept < consensus.DozeFactor {
+		return
+	}
+	p.slept = 0
 	p.node.Tick()
 	p.proposer.WatchFollowers(p.node, p.log.BytesThrough, p.monotonic())
 }

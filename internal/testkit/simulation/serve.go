@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	clusterversion "example.com/keyspace.git/internal/wire/version"
@@ -41,6 +42,7 @@ func (request) HungUp() bool { return false }
 type server struct {
 	proposer   *proposer.Proposer
 	clock      consensus.ShardClock
+	noter      state.LeaseNoter // which here has stripes forget every lease that they can
 	routers    []*connection
 	announced  shardapi.Beacon
 	unanswered map[uint64]*proposer.Batch // held by a stripe, by index
@@ -84,6 +86,7 @@ func (p *process) takeWrites(c *connection) {
 		}
 	}
 	for _, f := range c.unread {
+		p.node.Rouse()
 		if f.kind == shardapi.FrameHold {
 			pass()
 			p.proposer.Held(p.node, &c.Router, parsed(shardapi.ParseHold(f.payload)), p.monotonic())
@@ -102,13 +105,16 @@ func (p *process) takeWrites(c *connection) {
 			pass()
 		}
 		received.Add(&c.Router, &w)
+		if r := new(etcdwire.Request); w.Command.Op == shardapi.OpPut && r.ParseCommand(&w.Command) == nil {
+			received.NameLeases(r)
+		}
 	}
 	c.unread = nil
 	pass()
 }
 
 func (p *process) serve(r request) {
-	if r.Op.IsWrite() {
+	if p.node.Rouse(); r.Op.IsWrite() {
 		var received proposer.Batch
 		from := &proposer.Router{Conn: r}
 		received.Add(from, &shardapi.WriteRequest{Term: p.node.Term(), AppendBy: math.MaxInt64, Command: r.Command})
@@ -146,6 +152,9 @@ func (p *process) planProposal() {
 	}
 	b := p.proposer.Take(p.node, p.monotonic())
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
+	if p.store.Progress() != nil {
+		entry = p.noter.Note(p.store, entry, b.Leases())
+	}
 	if stats := p.store.Stats(); stats.Version < clusterversion.Newest && stats.Revision > finalizeAfter {
 		entry = clusterversion.Newest.Stamp(entry)
 	}

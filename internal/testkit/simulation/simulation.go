@@ -62,6 +62,7 @@ type world struct {
 	bestPlaced, inTheWay uint64        // replicas, or 0
 	calm                 bool          // faults have ended
 	fillsTake            time.Duration // at most; see fillDelay
+	dozes                bool          // as a stripe does
 	inflightBytes        uint64        // or 0 for the usual
 	clockSkip            time.Duration // that has passed for seals alone
 }
@@ -104,6 +105,12 @@ func play(seed uint64, groups []*world, acts func()) (result Result, err error) 
 	return result, nil
 }
 
+// survivesFaults ends them. After a disaster, and only then, the operator may step in.
+func (w *world) survivesFaults() bool {
+	w.endFaults()
+	return w.countAmnesiacs() <= w.minority() || w.runUntil(recoveryLimit/3, w.writesSince(w.now)) || w.forceRecovery()
+}
+
 func (w *world) playActs() {
 	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	w.bestPlaced, w.inTheWay = pick(w, uint64(0), 1), 2
@@ -114,9 +121,7 @@ func (w *world) playActs() {
 	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
 	w.planFaults()
 	w.runFor(w.between(2*time.Second, 8*time.Second) + 3*w.fillsTake)
-	w.endFaults()
-	// After a disaster, and only then, the operator may step in.
-	if w.countAmnesiacs() > w.minority() && !w.runUntil(recoveryLimit/3, w.writesSince(w.now)) && !w.forceRecovery() {
+	if !w.survivesFaults() {
 		return
 	}
 	w.awaitRecovery()

@@ -15,12 +15,13 @@ import (
 // A stripedRouter has a client for each group of a striped shard. They share a Docket and their callers' line.
 type stripedRouter struct {
 	*stripedShard
-	clients map[*world]*client
-	cancels []func() bool // of its puts
+	clients    map[*world]*client
+	cancels    []func() bool           // of its puts
+	livesUntil map[int64]time.Duration // by the ID of each lease that it has asked for
 }
 
 func (s *stripedShard) startRouter() *stripedRouter {
-	r := &stripedRouter{stripedShard: s, clients: map[*world]*client{}}
+	r := &stripedRouter{stripedShard: s, clients: map[*world]*client{}, livesUntil: map[int64]time.Duration{}}
 	docket := session.NewDocket(func() time.Time { return time.Time{}.Add(s.order.now) })
 	for _, w := range slices.Backward(s.groups()) {
 		r.clients[w] = &client{world: w, router: startRouter(w, docket)}
@@ -65,6 +66,7 @@ func (r *stripedRouter) work() {
 		id := r.serial
 		key := fmt.Sprint(leasedPrefix, id)
 		granted := w.history.beginRenewal(key)
+		r.livesUntil[id] = w.now + leaseTTL*9/10 // clocks drift
 		c.call(shardapi.OpLeaseGrant, &etcdserverpb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL / time.Second)}, func(reply shardapi.Reply) {
 			if granted(reply) {
 				r.put(key, id)
@@ -84,6 +86,9 @@ func (r *stripedRouter) put(key string, lease int64) (cancel func() bool) {
 	cancel = c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(reply shardapi.Reply) {
 		if reply.Code == shardapi.Unknown {
 			r.doubted = append(r.doubted, value)
+		}
+		if reply.Code == shardapi.LeaseNotFound && c.now < r.livesUntil[lease] && !r.historyEnded {
+			violated("a stripe does not know lease %d, which has not run out", lease)
 		}
 		if reply.Code != shardapi.OK {
 			check(reply)

@@ -151,6 +151,9 @@ func (p *process) askOrder(op shardapi.Op, report shardapi.Report, then func(sha
 	if p.shard.cutOff == p.world {
 		return
 	}
+	if len(report.Wanted) > 0 {
+		p.note("lease wanted again")
+	}
 	order.askAll(request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
 		if reply.Code == shardapi.ClaimWanted && report.Claim == nil {
 			p.later(0, p.claim)

@@ -196,12 +196,17 @@ type Beacon struct {
 	Voters             int           // in that roster
 	Voteless           bool          // it is joining or leaving the group
 	Stalled            bool          // it leads a stripe that has run no entry for seconds
+	Dozing             bool          // the next beacon may take DozeFor longer than usual
 }
+
+// DozeFor is how much further apart a stripe's beacons and reports are while nobody uses it.
+const DozeFor = time.Second
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendInt(codec.AppendUint(b, n.Roster), int64(n.Voters)), n.Voteless)
 	b = codec.AppendBool(codec.AppendBool(b, n.Stalled), n.LinkCritical)
+	b = codec.AppendBool(b, n.Dozing)
 	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, uint64(n.Dictionary)), n.Dictionaries), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.LinkTaken)
@@ -213,7 +218,7 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(), LinkCritical: r.Bool(),
+		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(), Stalled: r.Bool(), LinkCritical: r.Bool(), Dozing: r.Bool(),
 		Dictionary: packing.ID(r.Uint()), Dictionaries: r.Uint(), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), LinkTaken: r.Bool(),

@@ -175,6 +175,9 @@ type Report struct {
 	Compact      int64  // a revision that the stripe needs the shard compacted to, or 0
 	Claim        *Claim
 	Entries      []PermittedEntry // those after Ran that have a permit
+	Wanted       []int64          // the leases that those after Ran name, and that the stripe may lack
+	Horizon      LeaseHorizon     // the latest, of the stripe and of those entries
+	Dozes        bool             // its next report may take DozeFor longer than usual
 	// Unpermitted is set in the reports of earlier builds, which had exclusions and no permits. Only they use the next three.
 	Unpermitted bool
 	Settled     time.Duration
@@ -224,7 +227,7 @@ func (p Report) Append(b []byte) []byte {
 	case p.Claim == nil && p.Unpermitted:
 		return append(b, 0)
 	case p.Claim == nil:
-		return p.appendEdition(appendList(append(b, 1), p.Entries))
+		return p.appendEnd(appendList(append(b, 1), p.Entries))
 	}
 	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
 	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime || p.Claim.KeepsRevisions || !p.Unpermitted {
@@ -233,14 +236,17 @@ func (p Report) Append(b []byte) []byte {
 	if p.Unpermitted {
 		return b
 	}
-	return p.appendEdition(appendList(appendList(append(b, 1), p.Entries), p.Claim.Floors))
+	return p.appendEnd(appendList(appendList(append(b, 1), p.Entries), p.Claim.Floors))
 }
 
-func (p Report) appendEdition(b []byte) []byte {
-	if p.Edition.Number == 0 {
-		return b
+func (p Report) appendEnd(b []byte) []byte {
+	switch {
+	case p.Dozes || p.Horizon.Before != 0:
+		return AppendLeaseIDs(p.Horizon.Append(codec.AppendBool(p.Edition.Append(b), p.Dozes)), p.Wanted)
+	case p.Edition.Number != 0:
+		return p.Edition.Append(b)
 	}
-	return p.Edition.Append(b)
+	return b
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -272,6 +278,9 @@ func ParseReport(b []byte) (Report, error) {
 	}
 	if r.Len() > 0 {
 		p.Edition = ReadEdition(&r)
+	}
+	if r.Len() > 0 {
+		p.Dozes, p.Horizon, p.Wanted = r.Bool(), ReadLeaseHorizon(&r), ReadLeaseIDs(&r)
 	}
 	return p, r.Err()
 }

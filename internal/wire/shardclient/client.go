@@ -28,6 +28,7 @@ const (
 
 	// The housekeeper's ticks. A router has many Clients of a wide shard, so theirs are slower.
 	busyTick, wideTick, idleTick = 5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
+	dozingTick                   = time.Second
 )
 
 // Options configure a Client.
@@ -86,6 +87,7 @@ type Client struct {
 	writer   *session.Writer
 	ticking  bool // the housekeeper is on its busy tick
 	deserted bool // see SetDeserted
+	dozing   bool // it is on its slowest, since the leader dozes
 	lookout  lookout
 	focus    focus
 }
@@ -195,7 +197,7 @@ func (c *Client) updateAndUnlock(change func(now time.Duration)) {
 func (c *Client) keepHouse() {
 	timer := time.NewTimer(idleTick)
 	defer timer.Stop()
-	for last, rests := c.now(), false; !rests; {
+	for last, dozed, rests := c.now(), false, false; !rests; {
 		select {
 		case <-c.ctx.Done():
 			return
@@ -205,17 +207,24 @@ func (c *Client) keepHouse() {
 		case <-timer.C:
 		}
 		c.update(func(now time.Duration) {
-			if now-last > silentAfter/2 {
+			if slept := now - last; slept > silentAfter/2 && (!dozed || slept > dozingTick+silentAfter/2) {
 				c.forgiveSilenceLocked(now) // this process was paused; the replicas' news is still unread
 			}
-			last = now
+			if last = now; c.dozing {
+				c.lookout.unusedAt = now
+			}
 			c.followMembersLocked(now)
 			c.chooseRoutesLocked(now)
 			c.writer.Tick(now)
 			c.complainLocked(now)
 			c.refreshDictionariesLocked(now)
 			rests = c.restIfUnusedLocked(now)
-			if c.ticking = c.writer.HasWork(); !c.ticking {
+			routes := c.routes.Load()
+			c.ticking = c.writer.HasWork()
+			c.dozing = !c.ticking && routes.leader != nil && routes.news.Dozing
+			if dozed = c.dozing; dozed {
+				timer.Reset(pause.ToBeat(dozingTick))
+			} else if !c.ticking {
 				timer.Reset(pause.ToBeat(idleTick))
 			} else if c.focus.wanted {
 				timer.Reset(pause.ToBeat(wideTick))

@@ -46,6 +46,14 @@ func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duratio
 	c.reachedAt = max(c.reachedAt, now-beacon.SilentFor)
 }
 
+// silentFrom returns from when a replica that has been asked nothing counts as silent.
+func (c *contact) silentFrom() time.Duration {
+	if c.beacon.Dozing {
+		return c.heardAt + shardapi.DozeFor
+	}
+	return c.heardAt
+}
+
 // hearAnswer notes a frame that shows the link to work both ways.
 func (c *contact) hearAnswer(now time.Duration) { c.heardAt, c.reachedAt = now, now }
 
@@ -104,7 +112,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
-		if !b.Readable || b.Voteless || !next.history.known || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
+		if !b.Readable || b.Voteless || !next.history.known || b.History != next.history.name || now-r.contact.silentFrom() > silentAfter {
 			continue
 		}
 		usable++
@@ -152,6 +160,8 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	c.routes.Store(next)
 	if moved {
 		close(old.replaced)
+	}
+	if moved || c.dozing && !next.news.Dozing {
 		c.tickSoonLocked()
 	}
 }

@@ -43,7 +43,12 @@ func (c *Client) heard(line presence.Line, open bool) {
 }
 
 func (c *Client) tickSoonLocked() {
-	if !c.ticking && (c.writer.Waiting() || c.focus.lost(c.routes.Load())) {
+	routes, woken := c.routes.Load(), false
+	if c.dozing && (c.writer.HasWork() || !routes.news.Dozing) {
+		c.dozing, c.lookout.unusedAt = false, c.now()
+		woken = !c.options.Reports || !routes.news.Dozing // nobody waits for a dozing stripe's report
+	}
+	if !c.ticking && (woken || c.writer.Waiting() || c.focus.lost(routes)) {
 		c.ticking = true
 		select {
 		case c.busy <- struct{}{}:

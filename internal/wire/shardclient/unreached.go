@@ -83,9 +83,9 @@ func (l *lookout) dueAt(r *replica) time.Duration {
 	case k.conn == nil:
 		return r.dialedAt + overdueAfter
 	case k.beacon.Serving:
-		return min(k.heardAt+silentAfter, k.unheardFrom(l.unusedAt, l.lossy)+overdueAfter)
+		return min(k.silentFrom()+silentAfter, k.unheardFrom(l.unusedAt, l.lossy)+overdueAfter)
 	default:
-		return k.heardAt + silentAfter
+		return k.silentFrom() + silentAfter
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 
 	// A process that uses less has nothing to save, and keeps its threads for a flood.
 	idleCores = 0.03
+	// One that uses less than this is looked at only when its other chores wake it.
+	dozingCores = 0.006
 	// The number of threads cannot change during a collection, so a process whose collections are long keeps them too.
 	mostScannedBytes = 32 << 20
 

@@ -34,7 +34,9 @@ func Govern(ctx context.Context, most int) {
 		defer Widen()
 		for m, window := newMeter(), leastCalm; pause.For(ctx, window); {
 			load := m.read()
-			adjust(func(g *governor) { window = g.observe(load) })
+			if adjust(func(g *governor) { window = g.observe(load) }); load.cores < dozingCores {
+				window = max(window, pause.ToBeat(2*leastCalm))
+			}
 		}
 	}()
 }

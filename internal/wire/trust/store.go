@@ -23,6 +23,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const reloadInterval = time.Second
@@ -122,14 +124,7 @@ func (s *Store) Watch(ctx context.Context, log *slog.Logger) {
 	if s == nil {
 		return
 	}
-	ticker := time.NewTicker(reloadInterval)
-	defer ticker.Stop()
-	for reported := ""; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	for reported := ""; pause.For(ctx, pause.ToBeat(reloadInterval)); {
 		switch changed, err := s.Reload(); {
 		case err == nil && (changed || reported != ""):
 			reported = ""

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A doze is what requests need to know of consensus's, without the core's lock.
+type doze struct {
+	on, used atomic.Bool // used, since the last tick
+	endedAt  atomic.Int64
+}
+
+func (d *doze) set(on bool, now time.Duration) {
+	if !on && d.on.Load() {
+		d.endedAt.Store(int64(now))
+	}
+	d.on.Store(on)
+}
+
+// rouse precedes each of a router's requests.
+func (c *core) rouse() {
+	if c.doze.on.Load() {
+		c.drive((*consensus.Node).Rouse)
+	} else if !c.doze.used.Load() {
+		c.doze.used.Store(true)
+	}
+}
+
+// rouseFor is rouse for a read. A stripe that has dozed first hears from the ordering group, so that it is no further behind than one that has not.
+func (s *stripe) rouseFor(q shardapi.ReadRequest) {
+	const staleAfter = 400 * time.Millisecond
+	since := func(at *atomic.Int64) time.Duration { return s.now() - time.Duration(at.Load()) }
+	if s.rouse(); q.Linearizable || q.Op == shardapi.OpChanges || s.doze.endedAt.Load() == 0 {
+		return
+	}
+	for since(&s.doze.endedAt) < catchUpWithin && since(&s.learnedAt) > staleAfter {
+		time.Sleep(time.Millisecond)
+	}
+}
