@@ -65,9 +65,16 @@ A new stripe got all TTL leases in one directive at the switch, which no short d
 Mirrors now copy them first, and the switch sends only the IDs that have changed since the plan. `BenchmarkFirstDirectives` times what is left. Copying into a list left 236 ms, to build the index. Copying into an index that is then adopted whole leaves 6 ms.
 The copies stay apart from the stripe's leases until then, or a recovery could learn an ended lease from them.
 
+## Three faults that an independent check found
+
+| Fault | Fix |
+|---|---|
+| A recovery moves the shard's revision twice. That used up a mirror's tries, so it gave up the history and the switch waited for a compaction | A new epoch starts the count again |
+| New stripes were founded at the first cluster version | The ordering group tells mirrors its version with each round. The controller could have raised them, but then the switch would have had to wait for that too |
+| `status` advised `recover` for mirrors that had lost their disks | It says how to call the change off |
+
 ## What is left
 
 - Measure at full size on a quiet machine. A router's clients of the new stripes begin with no session and the least credit, which may be what follows the switch.
 - Budgets shrink during a change, other shards' too, since both editions claim memory. Events went from 1.8 GiB to 815 MiB in those runs. A shard that is over half full needs more machines in the same change.
-- New stripes are founded at the first cluster version. The next version must raise theirs, as `split` does.
 - The continuous backup could keep its chain, since the history is unbroken.
