@@ -142,6 +142,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [what-width-costs](what-width-costs.md): Stripes gather longer and divide their queues, so that cost follows work.
 - [a-leader-far-from-its-peers](a-leader-far-from-its-peers.md): Replicas compare their round trips to a quorum.
 - [packets-for-each-pair](packets-for-each-pair.md): Routers keep a pace and hang up on followers, since small machines run out of packets first.
+- [dozing-stripes](dozing-stripes.md): A stripe that nobody uses ticks five times more slowly.
+- [leases-where-they-are-used](leases-where-they-are-used.md): A stripe forgets the TTL leases that its keys do not use, and one stripe keeps each.
 - [ending-a-watch-that-waits-for-a-stripe](ending-a-watch-that-waits-for-a-stripe.md): After 30 s such a watch ends with "no leader".
 - [listing-stripes](listing-stripes.md): A long list reads ahead in each stripe.
 - [removing-partitions](removing-partitions.md): Stripes ended partitions.

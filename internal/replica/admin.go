@@ -141,6 +141,9 @@ func (p *process) withCore(serve func(*core, http.ResponseWriter, *http.Request)
 	return func(w http.ResponseWriter, r *http.Request) {
 		err := errors.New(*p.trouble.Load())
 		if c := p.core.Load(); c != nil {
+			if r.Method == http.MethodPost {
+				c.rouse()
+			}
 			err = serve(c, w, r)
 		}
 		if err != nil {

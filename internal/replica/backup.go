@@ -119,6 +119,7 @@ func (c *core) awaitMark(ctx context.Context, m Mark, within time.Duration) erro
 		case s.Applied >= m.Index && s.Revision >= m.Revision:
 			return nil
 		}
+		c.rouse()
 	}
 	return errors.New("this replica is behind")
 }

@@ -21,7 +21,7 @@ func (d *doze) set(on bool, now time.Duration) {
 	d.on.Store(on)
 }
 
-// rouse precedes each of a router's requests.
+// rouse precedes each request of a router, and each order.
 func (c *core) rouse() {
 	if c.doze.on.Load() {
 		c.drive((*consensus.Node).Rouse)

@@ -54,6 +54,9 @@ type LeaseNoter struct {
 
 // Note returns an ordinary entry, whose puts name some leases, with any note that it needs.
 func (n *LeaseNoter) Note(s *Store, entry []byte, named []int64) []byte {
+	if s.stripe == nil {
+		return entry
+	}
 	waiting := s.Progress().Horizon // first, since an entry that runs meanwhile passes its own to the sweep
 	s.mu.RLock()
 	ls, sweep := &s.leases, s.stripe.sweep

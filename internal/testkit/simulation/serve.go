@@ -152,9 +152,7 @@ func (p *process) planProposal() {
 	}
 	b := p.proposer.Take(p.node, p.monotonic())
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
-	if p.store.Progress() != nil {
-		entry = p.noter.Note(p.store, entry, b.Leases())
-	}
+	entry = p.noter.Note(p.store, entry, b.Leases())
 	if stats := p.store.Stats(); stats.Version < clusterversion.Newest && stats.Revision > finalizeAfter {
 		entry = clusterversion.Newest.Stamp(entry)
 	}

@@ -222,13 +222,14 @@ func (c *Client) keepHouse() {
 			routes := c.routes.Load()
 			c.ticking = c.writer.HasWork()
 			c.dozing = !c.ticking && routes.leader != nil && routes.news.Dozing
-			if dozed = c.dozing; dozed {
+			switch dozed = c.dozing; {
+			case dozed:
 				timer.Reset(pause.ToBeat(dozingTick))
-			} else if !c.ticking {
+			case !c.ticking:
 				timer.Reset(pause.ToBeat(idleTick))
-			} else if c.focus.wanted {
+			case c.focus.wanted:
 				timer.Reset(pause.ToBeat(wideTick))
-			} else {
+			default:
 				timer.Reset(pause.ToBeat(busyTick))
 			}
 		})

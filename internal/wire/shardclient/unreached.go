@@ -153,6 +153,9 @@ func (c *Client) ReachesLeader() bool {
 
 func (c *Client) reachesLeaderLocked() bool {
 	leader := c.routes.Load().leader
+	if c.dozing {
+		c.lookout.unusedAt = c.now()
+	}
 	return leader != nil && c.now() <= c.lookout.dueAt(leader)+silentAfter-overdueAfter
 }
 

@@ -1,0 +1,26 @@
+# Dozing stripes
+
+**Problem.** Sixteen idle stripes took 0.54 cores, and 256 took 7.5. A profile had no hot spot: 35 to 40% was Go's scheduler, and the rest followed packets.
+A leader made four probes a second, each a commit and a report, beside five heartbeats and its beacons. Each replica also had six chores on timers of their own.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One process for a machine's stripes | It gains nothing where a machine has one stripe, which is how large clusters are planned. Not built |
+| Stop beating altogether, and let machines vouch for their groups | Health here means committing, and an idle stripe must still hear of ended leases. Not built |
+| Lengthen five timeouts while idle | [Rejected before](packets-for-each-pair.md), since each depends on the others |
+| **Make a tick five times longer** | Every timer in consensus counts ticks, so their proportions hold with no change to any |
+
+`internal/replica/consensus/doze.go` has the rule. A stripe dozes after 10 s with no call, if its shard has four or more and is not critical. Any call wakes all its replicas within a round trip, and a write does not wait for that.
+Beacons and reports say that the next will be late, so routers and the ordering group allow a second more. Chores now share one wake-up, and a dozing leader beats at that moment.
+
+**The price.** A leader that falls silent in a doze is replaced after about 2 s, where it took 0.35. One whose process dies is still replaced at once.
+The first read after a doze waits for one probe, so that a serializable read is no staler than before.
+
+## What went wrong
+
+- I aligned the leader's beat by moving its ticks back in time. Two beats could then fall within a millisecond, and the leader resigned for want of answers. It now shortens its ticks, never below the usual length.
+- A router's housekeeper, on its slower tick, took a second-old beacon for a leader that owed it an answer. Its roll calls woke each stripe 2 s after it had dozed, and the first measurement showed no gain.
+
+The simulation saw neither, since it has its own timers. It does rouse each replica, pause the leader and begin faults in a doze, and 500 seeds of each pass.
