@@ -33,7 +33,7 @@ var mayImport = map[string]string{
 	"quick":    "",
 	"warm":     "",
 	"rpc":      "netpace presence quick tlsio warm",
-	"trust":    "",
+	"trust":    "pause",
 	"disk":     "faults",
 
 	// What routers and replicas agree on.
