@@ -43,10 +43,10 @@ func (c *Client) heard(line presence.Line, open bool) {
 }
 
 func (c *Client) tickSoonLocked() {
-	routes, woken := c.routes.Load(), false
-	if c.dozing && (c.writer.HasWork() || !routes.news.Dozing) {
+	routes := c.routes.Load()
+	woken := c.dozing && (!routes.news.Dozing || c.writer.HasWork() && !c.options.Reports) // nobody waits for a dozing stripe's report
+	if woken {
 		c.dozing, c.lookout.unusedAt = false, c.now()
-		woken = !c.options.Reports || !routes.news.Dozing // nobody waits for a dozing stripe's report
 	}
 	if !c.ticking && (woken || c.writer.Waiting() || c.focus.lost(routes)) {
 		c.ticking = true
