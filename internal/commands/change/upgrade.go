@@ -50,6 +50,26 @@ func wasTooSlow(said string) bool {
 	return strings.HasSuffix(said, "signal: killed") || strings.HasSuffix(said, context.DeadlineExceeded.Error())
 }
 
+// shareVersions gives a process for which the program was too slow the version that it has told any on that machine.
+// They all run one file, at once and each at its own priority, so on a busy machine some may never hear it.
+func shareVersions(processes []*process, told map[string]build.Info) error {
+	for _, p := range processes {
+		if p.report.BadProgram == "" {
+			told[p.Machine.Name] = p.report.Installed
+		}
+	}
+	for _, p := range processes {
+		if wasTooSlow(p.report.BadProgram) {
+			installed, known := told[p.Machine.Name]
+			if !known {
+				return errBadProgram(p)
+			}
+			p.report.Installed, p.report.BadProgram = installed, ""
+		}
+	}
+	return nil
+}
+
 // takeCensus fails unless every machine has a program that runs, and all those can talk to each other.
 func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 	for _, m := range s.cluster.Machines {
@@ -57,14 +77,10 @@ func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 			return c, fmt.Errorf("nothing was stopped, since %w: give %s its own, which `keyspace certs` makes", err, m.Name)
 		}
 	}
+	told := map[string]build.Info{}
 	err = s.await(ctx, safeTimeout, func() error {
 		c.processes = s.askProcesses(ctx)
-		for _, p := range c.processes {
-			if wasTooSlow(p.report.BadProgram) {
-				return errBadProgram(p)
-			}
-		}
-		return nil
+		return shareVersions(c.processes, told)
 	})
 	if err != nil {
 		return c, err

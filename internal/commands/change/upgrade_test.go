@@ -13,6 +13,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/build"
 )
 
 // One server stands for a machine whose supervisor has --no-restart, and for its replicas, which stay dead.
@@ -68,5 +69,23 @@ func TestAProgramIsTooSlowWheneverItsTimeRunsOut(t *testing.T) {
 	}
 	if wasTooSlow(exec.Command("false").Run().Error()) {
 		t.Error("a program that fails counts as slow")
+	}
+}
+
+func TestAProgramNeedTellItsVersionOnlyOnceOnEachMachine(t *testing.T) {
+	const slow = "signal: killed"
+	on := func(machine, problem string) *process {
+		return &process{topology.Process{Machine: &topology.Machine{Name: machine}}, adminapi.ProcessReport{BadProgram: problem}}
+	}
+	quick, late, broken, told := on("a", ""), on("a", slow), on("a", "exit status 1"), map[string]build.Info{}
+	quick.report.Installed = build.This()
+	if err := shareVersions([]*process{on("a", slow), quick}, told); err != nil {
+		t.Fatal(err)
+	}
+	if err := shareVersions([]*process{late, broken}, told); err != nil || late.report.Installed != build.This() || broken.report.BadProgram == "" {
+		t.Errorf("a later round gave %v, %+v and %+v", err, late.report, broken.report)
+	}
+	if shareVersions([]*process{quick, on("b", slow)}, told) == nil {
+		t.Error("one machine answered for another")
 	}
 }
