@@ -29,5 +29,9 @@ func RunOn(ctx context.Context, o Options, wrap func(disk.FS) disk.FS) error {
 		defer c.mu.Unlock()
 		return json.NewEncoder(w).Encode(Truncation{Common: uint64(c.truncator.common), Recent: c.truncator.recent.Load()})
 	}))
+	o.Admin.HandleFunc("POST /lengthen-replay", p.verb(func(c *core, _ *http.Request) error {
+		c.saver.replay.applying.Add(int64(longestShortening))
+		return nil
+	}))
 	return p.run(ctx)
 }

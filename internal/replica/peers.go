@@ -212,15 +212,16 @@ func receiveMessage(conn *link.Conn) (consensus.Message, error) {
 
 // sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
 func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
-	if err := c.comparer.checkMaySend(); err != nil {
-		return err
-	}
 	conn, hangUp, err := c.dial(p.ctx, p.Replica, link.Snapshots)
 	if err != nil {
 		return err
 	}
 	defer hangUp()
 	c.pace(conn, link.Snapshots)
+	c.saver.awaitShortReplay(p.ctx)
+	if err := c.comparer.checkMaySend(); err != nil {
+		return err
+	}
 	meta, file, err := c.log.OpenSnapshot()
 	if err != nil {
 		return err

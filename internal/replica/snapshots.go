@@ -49,10 +49,11 @@ type saver struct {
 	applyJobs *mailbox[applyJob]
 	// bookkeepingBytes is what the last snapshot had beyond keys and values, such as leases and directives. The next will hardly free it.
 	bookkeepingBytes atomic.Int64
+	replay           replay
 }
 
 func newSaver(o *opening, gauge *diskGauge, drive driver, applyJobs *mailbox[applyJob]) *saver {
-	return &saver{opening: o, gauge: gauge, drive: drive, orders: make(chan snapshotOrder), applyJobs: applyJobs}
+	return &saver{opening: o, gauge: gauge, drive: drive, orders: make(chan snapshotOrder), applyJobs: applyJobs, replay: replay{wake: make(chan struct{}, 1)}}
 }
 
 // A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
@@ -88,17 +89,27 @@ func (s *saver) takeSnapshot(ctx context.Context, take func(*state.Store) *state
 func (s *saver) loop(wanted func() bool) {
 	growth := logGrowth{at: s.now(), bytes: s.log.Sizes().SinceSnapshot}
 	var retryAt time.Duration
-	for s.await(time.After(pause.ToBeat(snapshotCheckEvery))) {
+	for {
+		select {
+		case <-time.After(pause.ToBeat(snapshotCheckEvery)):
+		case <-s.replay.wake:
+		case <-s.ctx.Done():
+			return
+		}
+		awaited := s.replay.wantsSnapshot()
 		if damage := s.log.CheckFiles(); damage != nil {
 			s.mendFiles(damage)
 		}
 		sizes := s.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, s.diskPace.Saturated(), s.now())
-		if s.readable.Load() && s.now() >= retryAt && (s.snapshotDue() || wanted() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))) {
+		if s.readable.Load() && s.now() >= retryAt && (awaited || s.snapshotDue() || wanted() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))) {
 			if err := s.gauge.freeBy(s.saveSnapshot); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 				retryAt = s.now() + snapshotRetryAfter
 			}
+		}
+		if awaited {
+			s.replay.attempted(s.now())
 		}
 	}
 }
@@ -157,7 +168,7 @@ func (s *saver) snapshotDue() bool {
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (s *saver) saveSnapshot() error {
-	if leanPromises(s.store.Load().Stats()) {
+	if leanPromises(s.store.Load().Stats()) && !s.replay.wantsSnapshot() {
 		err := s.save((*state.Store).LeanSnapshot, s.log.SaveSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
@@ -180,7 +191,7 @@ func (s *saver) save(take func(*state.Store) *state.Snapshot, write snapshotWrit
 		return err
 	}
 	defer snapshot.Close()
-	began, took := s.now(), time.Duration(0)
+	began, took, applying := s.now(), time.Duration(0), s.replay.applying.Load()
 	meta := consensus.Metadata(snapshot.at, *snapshot.conf)
 	err = write(meta, func(w io.Writer) error {
 		if _, err := snapshot.WriteTo(cancelableWriter{s.ctx, w}); err != nil {
@@ -193,6 +204,7 @@ func (s *saver) save(take func(*state.Store) *state.Snapshot, write snapshotWrit
 		return s.awaitUsable(snapshot, began)
 	})
 	if err == nil {
+		s.replay.covered.Store(applying)
 		size := s.log.Sizes().Snapshot
 		s.bookkeepingBytes.Store(max(0, size-snapshot.stats.LiveBytes-snapshot.stats.HistoryBytes))
 		s.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", size, "took", took.Round(time.Millisecond), "then_waited", (s.now() - began - took).Round(time.Millisecond))
@@ -214,7 +226,7 @@ func (s *saver) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error
 			if damage := s.log.CheckFiles(); damage != nil {
 				return damage // a whole snapshot must replace the files now
 			}
-			if s.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
+			if s.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime || s.replay.wantsSnapshot() {
 				return errNotCompacted
 			}
 		}
