@@ -70,12 +70,6 @@ deaths)
 upgrade)
 	for m in m{0..9}; do install "$NEXT" "$dir/$m.program"; done
 	"$NEXT" restart --config "$file" >/dev/null
-	for m in m{0..9}; do
-		stop "$m"
-		start "$m"
-		whole
-		sleep 2 # for clients to find its routers again
-	done
 	"$NEXT" finalize --config "$file"
 	;;
 esac

@@ -23,7 +23,7 @@ func hostCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			o.Output = cmd.ErrOrStderr()
+			o.Output, o.Argv = cmd.ErrOrStderr(), os.Args
 			o.Init = o.Init || host.MarkedForInit(o.Dir)
 			if self.Name = o.Machine; joins {
 				o.Join = &self

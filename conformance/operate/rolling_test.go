@@ -1,12 +1,15 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.com/keyspace.git/conformance/faults/workload"
@@ -77,7 +80,6 @@ func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 		t.Errorf("status says:\n%s", out)
 	}
 	roll(next, "b", "c")
-	refused(t, u.Cluster, "restart its service", "finalize", "--config", u.ConfigFile)
 	backup := filepath.Join(t.TempDir(), "backup")
 	u.change("backup", backup)
 	run(t, u.Cluster, "verify", backup) // by the older program
@@ -109,6 +111,47 @@ func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 	u.edit("events, stripes: 2", "events, stripes: 1")
 	u.change("apply")
 	u.expectVersion(harness.NextVersion)
+}
+
+func TestSupervisorsTakeANewProgramAndKeepTheirProcesses(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Binary(t, false), "shards: [default]\nlanes: [{name: main, shards: [default], unified: true, routers: 1}]\n")
+	pids := func() []int {
+		status := u.statusOn(u.waitReady().Routers[0].Machine)
+		all := []int{status.Routers[0].PID}
+		for _, r := range status.Shards[0].Replicas {
+			if r.PID != 0 {
+				all = append(all, r.PID)
+			}
+		}
+		return all
+	}
+	u.install(harness.Next(t), upgraded...)
+
+	// With its own file gone, a supervisor could not start again.
+	aside := u.ConfigFile + ".aside"
+	check(t, os.Rename(u.ConfigFile, aside))
+	if out := run(t, u.Cluster, "restart", "--config", aside); !strings.Contains(out, "restart its service") {
+		t.Errorf("restart says:\n%s", out)
+	}
+	refused(t, u.Cluster, "restart its service", "finalize", "--config", aside)
+	check(t, os.Rename(aside, u.ConfigFile))
+
+	before := pids()
+	if out := run(t, u.Cluster, "restart", "--config", u.ConfigFile); strings.Contains(out, "restart its service") {
+		t.Errorf("restart says:\n%s", out)
+	}
+	u.change("finalize")
+	u.expectVersion(harness.NextVersion)
+	if after := pids(); !slices.Equal(before, after) || len(before) != 2 || before[0] == 0 {
+		t.Fatalf("the pids were %v, and are %v", before, after)
+	}
+
+	check(t, errors.Join(syscall.Kill(before[0], syscall.SIGSTOP), syscall.Kill(before[1], syscall.SIGKILL)))
+	u.waitUntil("the frozen router to be ended, and both to be reaped", func() bool {
+		return syscall.Kill(before[0], 0) != nil && syscall.Kill(before[1], 0) != nil
+	})
+	u.waitReady()
 }
 
 func filesIn(t *testing.T, dir string) map[string]string {

@@ -31,12 +31,19 @@ type MachineOptions struct {
 	NoRestart  bool
 	Output     io.Writer
 
+	Argv        []string // if set, the command with which this process may run a new Executable in its own place
 	RouterFlags []string // more for each router's command
 	Removed     []string // with Layout, the machines that the backup's cluster had dropped
 }
 
 // StartMachine starts the processes that the cluster file places on a machine.
 func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
+	inherited, err := takeBequest()
+	if err != nil {
+		return nil, err
+	} else if inherited != nil { // the command's flags for a first start have been carried out
+		o.Init, o.Found, o.Rejoin, o.Layout = false, nil, nil, ""
+	}
 	own, err := loadOwn(o)
 	if err != nil {
 		return nil, err
@@ -66,7 +73,8 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	}
 	l.restart, l.outlive, l.config, l.insecure = !o.NoRestart, true, o.Config, o.Insecure
 	l.cluster, l.Executable, l.RouterFlags, l.Machines = cluster, o.Executable, o.RouterFlags, []string{o.Machine}
-	if err = l.startMachine(ctx, o, own, before); err == nil && o.Join != nil {
+	l.argv, l.interrupted, l.inherited = o.Argv, ctx.Err, inherited
+	if err = l.startMachine(ctx, o, own, before); err == nil && o.Join != nil && inherited == nil {
 		err = l.enlist(ctx, *o.Join)
 	}
 	if err != nil {
@@ -164,7 +172,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if o.Found == nil && !l.unconfirmed {
 		l.holdLoners()
 	}
-	l.update(func() {})
+	l.update(l.adopt)
 	l.askAround(ctx, true, "") // so that it starts no replica which has left
 	return l.supervise()
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -76,7 +77,7 @@ func checkOwnName(c *topology.Cluster, self *topology.Machine, resolve func(netw
 
 func (l *Local) checkPortsFree() error {
 	s, deadline := &l.site, time.Now().Add(lockTimeout)
-	for _, m := range s.processes() {
+	for _, m := range slices.DeleteFunc(s.processes(), l.inherited.has) {
 		if l.misplaced != "" || l.unconfirmed {
 			break
 		}

@@ -89,7 +89,7 @@ func (l *Local) showReport(r *http.Request) (any, error) {
 		}
 	}
 	asking.Wait()
-	report.Tidying = l.tidier.busy()
+	report.Tidying, report.Renewable = l.tidier.busy(), now.taken.Operation.Kind == catalog.Restart && l.isRenewable(&now.site)
 	return report, nil
 }
 

@@ -75,8 +75,9 @@ func (l *Local) prepare(before *site, founder Founder) (err error) {
 			return err
 		}
 	}
+	l.program, _ = os.Stat(l.Executable) // starting a process reports a failure
 	if before != nil {
-		l.stopInOrder(before.processes()) // those that outlived their supervisor
+		l.stopInOrder(slices.DeleteFunc(before.processes(), l.inherited.has)) // those that outlived their supervisor
 	}
 	if err := l.checkPortsFree(); err != nil || founder == nil {
 		return err

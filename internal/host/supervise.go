@@ -47,6 +47,12 @@ type Local struct {
 	insecure bool // plaintext may go beyond loopback
 	whole    bool // the whole cluster runs here, so its layout is fixed
 
+	// See renew.go.
+	argv        []string
+	interrupted func() error
+	program     os.FileInfo // as it was at the start
+	inherited   bequest
+
 	certificates *trust.Store // with which the supervisor serves; nil without TLS
 	client       *adminapi.Client
 	clerk        *clerk.Clerk
@@ -145,10 +151,7 @@ func (l *Local) startMissing() {
 		case why != "":
 			waits = why
 		default:
-			ctx, cancel := context.WithCancel(context.Background())
-			w := &worker{revision: l.taken.Revision, began: time.Now(), cancel: cancel, done: make(chan struct{})}
-			l.workers[m.ID] = w
-			go l.keepRunning(ctx, w, m, l.site)
+			l.employ(m, ward{Revision: l.taken.Revision, Began: time.Now()})
 		}
 	}
 	now := &standing{bars: l.bars, site: l.site, waits: cmp.Or(l.misplaced, waits), workers: maps.Clone(l.workers), stale: make(chan struct{})}
@@ -157,14 +160,29 @@ func (l *Local) startMissing() {
 	}
 }
 
-func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process, s site) {
+// employ gives a process a worker. With a PID, its first run is under way.
+func (l *Local) employ(m topology.Process, first ward) {
+	ctx, cancel := context.WithCancel(context.Background())
+	w := &worker{revision: first.Revision, began: first.Began, cancel: cancel, done: make(chan struct{})}
+	l.workers[m.ID] = w
+	go l.keepRunning(ctx, w, m, l.site, first)
+}
+
+func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process, s site, running ward) {
 	defer close(w.done)
 	// Linux ties a child's parent-death signal to the thread that started it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	for delay := shortestRestart; ; {
+	for delay := shortestRestart; ; running.PID = 0 {
+		var err error
 		started := time.Now()
-		err := l.runOnce(ctx, w, m, &s)
+		if running.PID > 0 {
+			child, _ := os.FindProcess(running.PID) // always succeeds on Unix
+			w.child.Store(child)
+			err = w.watchdog.Resume(ctx, child, running.Pulse, l.log.With("id", m.ID))
+		} else {
+			err = l.runOnce(ctx, w, m, &s)
+		}
 		if ctx.Err() != nil {
 			return
 		}

@@ -71,6 +71,9 @@ func (l *Local) take(ctx context.Context, to clerk.Copy) error {
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(p topology.Process) bool {
 		return p.Machine.Name != due.Machines[p.ID] || !to.Operation.Running() || l.workers[p.ID] == nil || l.workers[p.ID].revision >= due.Revision
 	}))
+	if to.Operation.Running() && slices.Contains(due.Supervisors, l.clerk.Machine) && l.isRenewable(&l.site) {
+		l.log.Error("this supervisor could not run the machine's new program", "error", l.renew())
+	}
 	return nil
 }
 

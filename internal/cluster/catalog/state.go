@@ -106,7 +106,9 @@ func (o Operation) Running() bool { return o.ID != "" && !o.Ended }
 // Restarting has supervisors restart some processes, if those began before a revision.
 type Restarting struct {
 	Machines map[string]string `json:"machines"` // by the process's ID
-	Revision uint64            `json:"revision"`
+	// Supervisors names the machines whose supervisors are to run their new programs.
+	Supervisors []string `json:"supervisors,omitempty"`
+	Revision    uint64   `json:"revision"`
 }
 
 // A Request is what a command asks of the catalog's leader. To repeat one does no harm.

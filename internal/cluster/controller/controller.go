@@ -31,6 +31,7 @@ type World struct {
 	Machines     map[string]Report            // the last of each that has been asked
 	Groups       map[string]roster.Report     // of those that the last decision asked for. One with no leader has the zero Report
 	Editions     map[string]shardapi.Editions // of those shards in the last decision's Plans that have answered
+	Shortened    map[string]bool              // those replicas in the last decision's Shorten that would restart as quickly as they can
 	Abandoned    bool                         // the command that has a Hold is no longer connected
 	CutOver      bool                         // a split that was abandoned has opened the new shard, without telling the routers
 
@@ -46,7 +47,8 @@ type World struct {
 type Report struct {
 	Revision  uint64             `json:"revision"` // that it runs, and its processes have read. For a Silent one, that it was asked for
 	Silent    bool               `json:"-"`
-	Tidying   bool               `json:"tidying,omitempty"` // it is deleting the files of members that have left
+	Tidying   bool               `json:"tidying,omitempty"`   // it is deleting the files of members that have left
+	Renewable bool               `json:"renewable,omitempty"` // it has a new program, and can run that in its own place
 	Processes map[string]Process `json:"processes,omitempty"`
 }
 
@@ -71,6 +73,7 @@ type Decision struct {
 
 	AskMachines, AskGroups []string
 	AskRouters             []*topology.Router
+	Shorten                []*topology.Replica // are to save a snapshot, if their logs would take long to replay
 
 	Noted     Memory
 	Diagnosis catalog.Diagnosis

@@ -20,8 +20,8 @@ const (
 	ReconnectTime = 1500 * time.Millisecond
 	// comebackTime is for a process to stop, start and answer. It may then take any time to load its data.
 	comebackTime = 15 * time.Second
-	// One wave restarts a replica in at most one of so many groups.
-	groupsPerRestart = 8
+	// One wave restarts a replica in at most one of so many groups, or a router beside one of so many apiservers.
+	groupsPerRestart, apiserversPerRestart = 8, 4
 )
 
 // restart restarts the processes that are due, and reports whether none is left.
@@ -31,20 +31,10 @@ func (r *round) restart() (done bool) {
 	for _, id := range slices.Sorted(maps.Keys(last.Machines)) {
 		back = r.isBack(id, last) && back
 	}
-	if !back || !r.restartReplicas() {
-		return false
+	for _, machine := range last.Supervisors {
+		back = r.isRenewed(machine, last) && back
 	}
-	routers := slices.SortedStableFunc(slices.Values(r.File.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
-	// One that does not answer may be listening at the ports of an older file, or waiting for one that another has yet to give up. So it goes last.
-	for _, due := range []func(Process) bool{r.isDue, func(p Process) bool { return !p.Up }} {
-		for _, router := range routers {
-			if process, untouched := r.untouched(router.Process()); untouched && due(process) {
-				r.restartRouter(router)
-				return false
-			}
-		}
-	}
-	return true
+	return back && r.restartReplicas() && r.restartRouters() && r.renewSupervisors()
 }
 
 // untouched returns a process, if it has been kept running since before the operation.
@@ -102,12 +92,25 @@ func (r *round) restartReplicas() (done bool) {
 		groups = append(groups, group)
 		if next := r.spareReplica(group, due); next != nil {
 			wave = append(wave, next.Process())
+			r.shorten(next)
 		}
 	}
-	if len(wave) > 0 && !slices.ContainsFunc(groups, func(g *topology.Shard) bool { _, fresh := r.Groups[g.Name]; return !fresh }) {
+	if len(wave) > 0 && len(r.Shorten) == 0 && !slices.ContainsFunc(groups, func(g *topology.Shard) bool { _, fresh := r.Groups[g.Name]; return !fresh }) {
 		r.order(wave...)
+	} else if len(r.Shorten) > 0 {
+		r.wait("%s is saving a snapshot, so that it restarts quickly", r.Shorten[0].ID)
 	}
 	return len(groups) == 0
+}
+
+// shorten asks a replica to save a snapshot while it still serves, until it has, or needs none. Its first word counts, since its log grows on.
+func (r *round) shorten(replica *topology.Replica) {
+	short := condition{"shortened " + r.State.Operation.ID, replica.ID}
+	if _, before := r.Memory[short]; before || r.Shortened[replica.ID] {
+		r.lasted(short)
+	} else {
+		r.Shorten = append(r.Shorten, replica)
+	}
 }
 
 // spareReplica returns the one that may restart now, or nil. It leaves the leader to the end, so that leadership moves once.
@@ -141,14 +144,44 @@ func (r *round) spareReplica(group *topology.Shard, due []*topology.Replica) *to
 	return next
 }
 
-func (r *round) restartRouter(router *topology.Router) {
-	for id, machine := range r.State.Operation.Restarting.Machines {
-		if previous := r.File.Router(id); previous != nil && previous.Lane == router.Lane && r.Machines[machine].Processes[id].Age < ReconnectTime {
+// restartRouters orders a wave in one lane, unless none is due.
+func (r *round) restartRouters() (done bool) {
+	routers := slices.SortedStableFunc(slices.Values(r.File.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
+	// One that does not answer may be listening at the ports of an older file, or waiting for one that another has yet to give up. So it goes last.
+	for _, isDue := range []func(Process) bool{r.isDue, func(p Process) bool { return !p.Up }} {
+		due := slices.DeleteFunc(slices.Clone(routers), func(router *topology.Router) bool {
+			process, untouched := r.untouched(router.Process())
+			return !untouched || !isDue(process)
+		})
+		if len(due) > 0 {
+			r.restartInLane(due)
+			return false
+		}
+	}
+	return true
+}
+
+// restartInLane restarts the first of some routers. A client may know only two, so others go with it only if each is beside an apiserver of its own.
+func (r *round) restartInLane(due []*topology.Router) {
+	first, last := due[0], r.State.Operation.Restarting.Machines
+	room := 1
+	for id, machine := range last {
+		if previous := r.File.Router(id); previous == nil || previous.Lane != first.Lane {
+			continue
+		} else if r.Machines[machine].Processes[id].Age < ReconnectTime {
 			r.wait("clients are finding %s again", id)
 			return
 		}
+		room = min(2*len(last), len(r.File.Apiservers())/apiserversPerRestart)
 	}
-	r.order(router.Process())
+	wave := []topology.Process{first.Process()}
+	for _, router := range due {
+		if len(wave) < room && first.ForApiserver && router.ForApiserver && router.Lane == first.Lane &&
+			!slices.ContainsFunc(wave, func(p topology.Process) bool { return p.Machine == router.Machine }) {
+			wave = append(wave, router.Process())
+		}
+	}
+	r.order(wave...)
 }
 
 func (r *round) order(wave ...topology.Process) {

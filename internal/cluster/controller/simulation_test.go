@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -234,6 +235,48 @@ func TestManyGroupsRestartInWaves(t *testing.T) {
 		if w.machine(p.Machine.Name).processes[p.ID].began < began {
 			t.Errorf("%s was left out", p.ID)
 		}
+	}
+}
+
+func TestALargeClusterIsUpgradedInWaves(t *testing.T) {
+	t.Parallel()
+	text := layout(*largeCluster, fmt.Sprintf("[leases, {name: events, stripes: %d}]", *largeCluster/4))
+	for i := range min(*largeCluster/6, 32) {
+		text += fmt.Sprintf("  - {name: a%d, zone: z%d, runs: routers, apiserver: true}\n", i, i%3)
+	}
+	w := newWorld(t, 1, text)
+	w.run(healAfter)
+	file, began, waves := w.file(), w.now, 0
+	for _, m := range w.machines {
+		m.node.Join(w.now, w.latest)
+		m.renewable = true
+	}
+	w.run(5 * time.Second)
+	w.snapshotTime, w.onCommit = 3*time.Second, func(*machine) {
+		wave, away := w.latest.Operation.Restarting, map[string]bool{}
+		waves++
+		for _, p := range file.Processes() {
+			if wave.Machines[p.ID] == "" && (p.Shard == nil || !slices.Contains(wave.Supervisors, p.Machine.Name)) {
+				continue
+			}
+			peers := p.ID[:strings.LastIndexByte(p.ID, '-')] // a group, or one machine's routers of a lane
+			if away[peers] {
+				t.Errorf("two of %s are in the wave %+v", peers, wave)
+			}
+			if away[peers] = true; p.Shard != nil && (w.shortenedAt[p.ID] == 0 || w.shortenedAt[p.ID] > w.now) {
+				t.Errorf("%s restarts with no snapshot", p.ID)
+			}
+		}
+	}
+	w.request(catalog.Request{Operation: w.operation(catalog.Restart)})
+	w.run(time.Second)
+	w.awaitSettled(10 * time.Minute)
+	t.Logf("%d processes and %d supervisors took %d waves, and %v", len(file.Processes()), len(w.machines), waves, w.now-began)
+	left := slices.ContainsFunc(file.Processes(), func(p topology.Process) bool {
+		return w.machine(p.Machine.Name).processes[p.ID].revision < w.latest.Operation.Begun
+	})
+	if left || slices.ContainsFunc(w.machines, func(m *machine) bool { return m.renewable }) || 2*waves > len(file.Processes())+len(w.machines) {
+		t.Errorf("some were left out, or the waves were too small: %+v", w.latest.Operation)
 	}
 }
 

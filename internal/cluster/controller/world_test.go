@@ -25,6 +25,8 @@ type world struct {
 	events        []event
 	loss          float64
 	slowestAnswer time.Duration // to the controller
+	snapshotTime  time.Duration
+	shortenedAt   map[string]time.Duration // by replica
 
 	machines  []*machine
 	groups    map[string]*group
@@ -53,6 +55,7 @@ type machine struct {
 
 	badDisk, full bool // its replicas store nothing; it has no memory to spare
 	hasClients    bool
+	renewable     bool // its supervisor has a new program
 	refuses       bool // the catalog's messages, as it cannot save them
 	processes     map[string]*process
 	view          controller.World
@@ -76,6 +79,7 @@ const loadTime = 700 * time.Millisecond
 
 func newWorld(t *testing.T, seed uint64, text string) *world {
 	w := &world{t: t, rand: rand.New(rand.NewPCG(seed, 0)), groups: map[string]*group{}, committed: map[uint64]*catalog.State{}, files: map[string]*topology.Cluster{}}
+	w.shortenedAt = map[string]time.Duration{}
 	planned, err := topology.Plan([]byte("id: x\n" + text))
 	w.must(err)
 	file := w.parse(string(planned))
@@ -246,6 +250,7 @@ func (m *machine) runProcesses(state *catalog.State) {
 		running[p.ID] = old
 	}
 	m.processes = running
+	m.renewable = m.renewable && !slices.Contains(state.Operation.Restarting.Supervisors, m.name)
 }
 
 // control is one round of the controller, which waits for its questions to be answered, each at its own moment. Its orders may be late.
@@ -290,6 +295,11 @@ func (m *machine) control() {
 	v.Groups, v.Editions = map[string]roster.Report{}, map[string]shardapi.Editions{}
 	for _, p := range d.Plans {
 		m.plan(p)
+	}
+	v.Shortened = map[string]bool{}
+	for _, r := range d.Shorten {
+		m.shortenedAt[r.ID] = cmp.Or(m.shortenedAt[r.ID], m.now+m.snapshotTime)
+		v.Shortened[r.ID] = m.now >= m.shortenedAt[r.ID]
 	}
 	for _, name := range d.AskGroups {
 		m.ask(func() { v.Groups[name] = m.reportOfGroup(name) })
@@ -337,7 +347,7 @@ func (m *machine) reportOf(other *machine) controller.Report {
 	if !m.reaches(other) || other.node.State().Revision == 0 {
 		return controller.Report{Revision: m.node.State().Revision, Silent: true}
 	}
-	report := controller.Report{Revision: other.node.State().Revision, Processes: map[string]controller.Process{}}
+	report := controller.Report{Revision: other.node.State().Revision, Renewable: other.renewable, Processes: map[string]controller.Process{}}
 	for id, p := range other.processes {
 		age := m.now - p.began
 		report.Processes[id] = controller.Process{Started: p.revision, Age: age, Up: true, Current: age > loadTime/20, Ran: true}

@@ -73,7 +73,7 @@ func (s *session) versionOfAll(ctx context.Context) (newest version.Number, err 
 	}
 	for _, m := range s.cluster.Machines {
 		if runs := s.supervisors[m.Name].Build; s.runs(m.Name) && runs.Protocol < newest {
-			return 0, fmt.Errorf("the supervisor of %s still runs %s: restart its service", m.Name, runs.Name())
+			return 0, fmt.Errorf("the supervisor of %s still runs %s: run `keyspace restart`, or restart its service", m.Name, runs.Name())
 		}
 	}
 	return newest, nil

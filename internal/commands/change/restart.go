@@ -44,6 +44,7 @@ func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out
 		if err := s.restartInTurn(ctx, o.All); err != nil {
 			return err
 		}
+		s.supervisors = s.client.Supervisors(ctx, s.cluster.Machines)
 	}
 	for _, m := range s.cluster.Machines {
 		if !s.runs(m.Name) {

@@ -37,3 +37,10 @@ func (c *Client) Members(ctx context.Context, group *topology.Shard) (*topology.
 	}
 	return nil, roster.Report{}, fmt.Errorf("%s has no leader", group.Name)
 }
+
+// ShortenReplay has a replica begin any snapshot that would make its restart quicker. It reports false only while that is worth waiting for.
+func (c *Client) ShortenReplay(ctx context.Context, r *topology.Replica) (done bool) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	return c.Post(ctx, r.AdminAddress, "/shorten-replay", nil, &done) != nil || done
+}

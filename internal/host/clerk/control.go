@@ -102,7 +102,7 @@ func (r *reign) run(ctx context.Context) {
 func (r *reign) begin(latest Copy) {
 	first := r.world.State == nil
 	r.world.State, r.world.File, r.world.Groups, r.since = latest.State, latest.Cluster, nil, time.Now()
-	r.world.Editions = nil
+	r.world.Editions, r.world.Shortened = nil, nil
 	latest.Cluster.SetLineage(latest.Lineage.ID)
 	if first && !r.Whole {
 		r.Log.Info("this machine leads the catalog", "revision", latest.Revision)
@@ -192,6 +192,15 @@ func (r *reign) ask(ctx context.Context, d controller.Decision) {
 		})
 	}
 	client := r.kin()
+	r.world.Shortened = map[string]bool{}
+	for _, replica := range d.Shorten {
+		asking.Go(func() {
+			done := client.ShortenReplay(ctx, replica)
+			mu.Lock()
+			defer mu.Unlock()
+			r.world.Shortened[replica.ID] = done
+		})
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(d.AskGroups))) {
 		asking.Go(func() {
 			_, report, _ := client.Members(ctx, r.world.File.Shard(name)) // the zero report says that it has no leader

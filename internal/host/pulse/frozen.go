@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +44,7 @@ type Watchdog struct {
 	// Of the present run:
 	sound  time.Duration // in which it has beaten. It is not judged before its first beat
 	silent time.Duration // that counts against it, since its last
+	beats  atomic.Pointer[pulse]
 }
 
 func (w *Watchdog) newRun() { w.sound, w.silent = 0, 0 }
@@ -78,10 +80,46 @@ func (w *Watchdog) Run(ctx context.Context, cmd *exec.Cmd, log *slog.Logger, sta
 		return false, err
 	}
 	started(cmd.Process)
+	return w.watchUntil(ctx, cmd.Wait, cmd.Process, beats, log)
+}
+
+// Bequeath returns an open file that outlasts an exec, with which the next program can Resume the present run. It is 0 if there is none to watch.
+func (w *Watchdog) Bequeath() (file int, revoke func()) {
+	if beats := w.beats.Load(); beats != nil {
+		if raw, err := beats.in.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { file, _ = syscall.Dup(int(fd)) }) // fails if the run has ended
+		}
+	}
+	if file <= 0 {
+		return 0, func() {}
+	}
+	return file, func() { _ = syscall.Close(file) }
+}
+
+// Resume is Run for a child that this process started before an exec.
+func (w *Watchdog) Resume(ctx context.Context, child *os.Process, file int, log *slog.Logger) error {
+	wait := func() error {
+		state, err := child.Wait()
+		if err == nil && !state.Success() {
+			err = &exec.ExitError{ProcessState: state}
+		}
+		return err
+	}
+	if file == 0 {
+		return wait()
+	}
+	in := os.NewFile(uintptr(file), "pulse")
+	defer in.Close()
+	_, err := w.watchUntil(ctx, wait, child, &pulse{in: in}, log)
+	return err
+}
+
+func (w *Watchdog) watchUntil(ctx context.Context, wait func() error, process *os.Process, beats *pulse, log *slog.Logger) (frozen bool, err error) {
+	w.beats.Store(beats)
 	running, ended := context.WithCancel(ctx)
 	verdict := make(chan bool)
-	go func() { verdict <- w.watch(running, cmd.Process, beats, log) }()
-	err = cmd.Wait()
+	go func() { verdict <- w.watch(running, process, beats, log) }()
+	err = wait()
 	ended()
 	return <-verdict, err
 }
