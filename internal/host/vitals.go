@@ -18,12 +18,21 @@ const (
 	ailmentLasts = 5 * time.Second
 )
 
+// A sighting is the last look that found a replica ailing. One alone is no news, since every follower ails for the moment of an election.
+type sighting struct {
+	what  string
+	at    time.Time
+	again bool
+}
+
+func (s sighting) followedBy(what string, now time.Time) sighting {
+	return sighting{what, now, now.Sub(s.at) < ailmentLasts}
+}
+
+func (s sighting) counts(now time.Time) bool { return s.again && now.Sub(s.at) < ailmentLasts }
+
 // takeVitals tells the clerk how the machine's replicas are, so that the catalog's leader need ask nobody while all is well.
 func (l *Local) takeVitals(ctx context.Context) {
-	type sighting struct {
-		what string
-		at   time.Time
-	}
 	last := map[string]sighting{}
 	for pause.For(ctx, vitalsEvery) {
 		now := l.standing.Load()
@@ -34,9 +43,9 @@ func (l *Local) takeVitals(ctx context.Context) {
 		for _, r := range now.site.ownReplicas() {
 			used, ailment := l.examine(ctx, r)
 			if w := now.workers[r.ID]; ailment != "" && (w == nil || time.Since(w.began) > listenAfter) {
-				last[r.ID] = sighting{ailment, time.Now()}
+				last[r.ID] = last[r.ID].followedBy(ailment, time.Now())
 			}
-			if v.UsedBytes[r.Shard.Name] = used; time.Since(last[r.ID].at) < ailmentLasts {
+			if v.UsedBytes[r.Shard.Name] = used; last[r.ID].counts(time.Now()) {
 				v.Ailing[r.ID] = last[r.ID].what
 			}
 		}
