@@ -328,6 +328,13 @@ func TestTheClusterSettlesASplitThatDiesInItsCutover(t *testing.T) {
 	f.waitUntil("its hold to lapse", func() bool { return f.catalog().Operation.Failure != "" })
 	run(t, f.Cluster, "restart", "--dir", filepath.Join(f.Dir, "a"))
 	file, admin := f.fileOn("a"), f.admin()
+	expectWrites := func(value string) {
+		f.waitUntil("the keys to take writes", func() bool {
+			_, err := client.Put(patient(t), sales+"b", value)
+			return err == nil
+		})
+		expect(t, client, sales+"a", "before")
+	}
 	dieAndExpect := func(value string) {
 		hold := adminapi.NewOperation(catalog.Hold, "split")
 		_, err := admin.Catalog().Request(patient(t), catalog.Request{Operation: hold})
@@ -337,11 +344,7 @@ func TestTheClusterSettlesASplitThatDiesInItsCutover(t *testing.T) {
 		if signs, err := admin.Do(patient(t), http.MethodPost, leader.Address, "/catalog/hold?id="+hold.ID, nil); err == nil { // or it lapses later
 			check(t, signs.Close())
 		}
-		f.waitUntil("the keys to take writes", func() bool {
-			_, err := client.Put(patient(t), sales+"b", value)
-			return err == nil
-		})
-		expect(t, client, sales+"a", "before")
+		expectWrites(value)
 	}
 	died := errors.New("it dies here")
 	pass, die := func(context.Context) error { return nil }, func(context.Context) error { return died }
@@ -361,6 +364,15 @@ func TestTheClusterSettlesASplitThatDiesInItsCutover(t *testing.T) {
 	fence := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte(sales), End: []byte(clientv3.GetPrefixRangeEnd(sales))}, Level: shardapi.Leaving}
 	check(t, source.Step(patient(t), shardapi.Step{Op: shardapi.OpFence, Body: fence.Append(nil)}))
 	dieAndExpect("in the old shard")
+
+	// A command whose shard is down gives up in its cutover, and ends its hold in good order.
+	hold, err := admin.Catalog().Hold(patient(t), "split")
+	check(t, err)
+	_, err = livecopy.TakeOver(patient(t), source)
+	check(t, err)
+	check(t, source.Step(patient(t), shardapi.Step{Op: shardapi.OpFence, Body: fence.Append(nil)}))
+	hold.Close()
+	expectWrites("in the old shard again")
 
 	move(pass, die)
 	dieAndExpect("in the new shard")

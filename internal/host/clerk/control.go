@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
@@ -46,12 +47,10 @@ func (c *Clerk) control(ctx context.Context) {
 // A reign is what the controller has seen since its machine began to lead.
 type reign struct {
 	*Clerk
-	world  controller.World
-	since  time.Time         // of the revision
-	probes map[string]*probe // by the router's admin address
-
-	settled        string // the last Hold that has left no split to settle
-	settlingFailed time.Time
+	world   controller.World
+	since   time.Time         // of the revision
+	probes  map[string]*probe // by the router's admin address
+	cutOver *atomic.Bool      // see settleSplit
 }
 
 func (r *reign) run(ctx context.Context) {
@@ -65,9 +64,9 @@ func (r *reign) run(ctx context.Context) {
 		}
 		if latest.State != r.world.State {
 			r.begin(latest)
-			rest = 0
+			rest, r.cutOver = 0, r.settleSplit(ctx, latest)
 		}
-		r.world.CutOver = r.settleSplit(ctx, latest)
+		r.world.CutOver = r.cutOver.Load()
 		d := controller.Decide(r.observe())
 		r.world.Memory = d.Noted
 		r.note(func(p *catalog.Progress) {
