@@ -162,14 +162,21 @@ func TestALoneReplicaIsRestoredBesideOneOfAShardThatRuns(t *testing.T) {
 		f.start(name, "--init")
 	}
 	f.waitReady()
-	put(t, f.Dial(nil, routerOn(f.file(), "a")), "key", "saved")
+	client := f.Dial(nil, routerOn(f.file(), "a"))
+	put(t, client, "key", "saved")
+	put(t, client, "/registry/pods/n/a", "saved")
 	f.change("backup", saved)
+	put(t, client, "key", "later")
 	f.wipe("c")
-	out, err := f.Run(f.args("c", "--restore", saved)...)
-	if !strings.Contains(out, "the shard default is already running") {
-		t.Fatal(out)
-	}
-	knownbug.Shows(t, "a shard of one replica cannot be restored on a machine that also has one of a running shard", err)
+	f.start("c", "--restore", saved)
+	f.waitReady()
+	f.change("check")
+	client = f.Dial(nil, routerOn(f.file(), "c"))
+	expect(t, client, "key", "later")
+	expect(t, client, "/registry/pods/n/a", "saved")
+
+	f.wipe("b") // which has nothing that only a backup can bring back
+	refused(t, f.Cluster, "the shard default is already running", f.args("b", "--restore", saved)...)
 }
 
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -109,10 +110,15 @@ func (d dir) endFounding() error {
 // Only peers that answer can tell, so this catches a mistake and proves nothing.
 // Their answers also choose o's founder.
 func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
+	var copying []string // the replicas whose shards run on
+	var running error
 	for _, r := range l.ownReplicas() {
 		if err := checkNeverRan(ctx, l.client, r.Shard); err != nil {
-			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, r.ID)
+			copying, running = append(copying, r.ID), cmp.Or(running, fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, r.ID))
 		}
+	}
+	if running != nil && (o.Rejoin == nil || !l.hasOnlyLonersBut(copying)) {
+		return running
 	}
 	stores, files := sample(l.cluster.Stores(), mostSeeds), map[string]*topology.Cluster{"": nil}
 	all := l.ask(ctx, addressesOf(slices.Concat(stores, sample(l.cluster.Machines, 2*(mostSeeds-len(stores))))), &catalog.State{})
@@ -143,10 +149,22 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 			alike++
 		}
 	}
-	if o.Rejoin != nil && 2*alike > others {
-		o.Found = o.Rejoin
+	if o.Rejoin == nil || 2*alike <= others {
+		return running
+	}
+	o.Found = func(c *topology.Cluster, id, dataDir string) error {
+		if slices.Contains(copying, id) {
+			return nil // it starts as one that has lost its disk
+		}
+		return o.Rejoin(c, id, dataDir)
 	}
 	return nil
+}
+
+// hasOnlyLonersBut reports whether the site's replicas are some that have peers, and one or more others that have none.
+func (s *site) hasOnlyLonersBut(ids []string) bool {
+	own := s.ownReplicas()
+	return len(own) > len(ids) && !slices.ContainsFunc(own, func(r *topology.Replica) bool { return s.isAlone(r.ID) == slices.Contains(ids, r.ID) })
 }
 
 var errBeingFounded = errors.New("the other machines have been founded, and none that answers has run yet: a new cluster needs --init on each machine")
