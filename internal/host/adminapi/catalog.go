@@ -43,7 +43,6 @@ func (c *Catalog) Leader(ctx context.Context) (Supervisor, error) {
 		}
 	}
 	for began := time.Now(); ; {
-		c.client.hung.Clear() // a leader may only be slow
 		s := c.client.survey(ctx)
 		err := s.trouble()
 		switch {
@@ -52,7 +51,7 @@ func (c *Catalog) Leader(ctx context.Context) (Supervisor, error) {
 			return s.best(), nil
 		case !pause.For(ctx, retryEvery):
 			return Supervisor{}, context.Cause(ctx)
-		case time.Since(began) > leaderTimeout || errors.Is(err, ErrOldSupervisors) || last == nil && (len(s.answers) == 0 || s.lacksVoters() && time.Since(began) > votersTimeout):
+		case time.Since(began) > leaderTimeout || errors.Is(err, ErrOldSupervisors) || last == nil && (len(s.answers) == 0 || s.lacksVoters() && time.Since(cmp.Or(c.client.hung.latest(), began)) > votersTimeout):
 			return Supervisor{}, err
 		}
 	}

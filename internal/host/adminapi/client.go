@@ -9,10 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"runtime"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -24,6 +24,8 @@ import (
 const (
 	reportTimeout  = 3 * time.Second
 	patientTimeout = 2 * time.Second
+	// A connection is still being made after its call has given up, so those to a dead or frozen machine would pile up.
+	connectTimeout = 30 * time.Second
 	// A call with no deadline asks this often whether its server still answers, and waits twice as long for that.
 	probeEvery = 5 * time.Second
 )
@@ -38,7 +40,7 @@ type Client struct {
 	http       *http.Client
 	downAfter  time.Duration // how long Describe waits for a process
 	asking     chan struct{} // a slot for each process that it is waiting for
-	hung       *sync.Map     // the addresses of the supervisors that the last survey waited for in vain
+	hung       *hangs
 	lineage    uint64
 	silent     map[string]bool // the machines that do not answer the catalog's leader
 }
@@ -85,10 +87,10 @@ func OpenLocal(cluster *topology.Cluster, config *trust.Config, local Local) (*C
 
 // NewClient is OpenLocal with certificates that are open already.
 func NewClient(cluster *topology.Cluster, store *trust.Store, local Local) *Client {
-	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
+	transport := &http.Transport{TLSClientConfig: store.ClientTLS(), DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext, TLSHandshakeTimeout: connectTimeout} // and no proxy
 	return &Client{
 		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
-		downAfter: statusTimeout, hung: &sync.Map{}, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
+		downAfter: statusTimeout, hung: &hangs{}, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
 	}
 }
 

@@ -177,7 +177,7 @@ func (c *Client) askOne(ctx context.Context, q Question, t Target) (a Answer) {
 		c.asking <- struct{}{}
 		defer func() { <-c.asking }()
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := c.patienceFor(ctx, t.Address, timeout)
 	defer cancel()
 	var err error
 	switch a.Build, err = c.call(ctx, http.MethodGet, t.Address, string(q), nil, &a.Body); {

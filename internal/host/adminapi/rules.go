@@ -12,13 +12,13 @@ import (
 // RulesAt returns, by admin address, the admission rules in force at each router or supervisor that answers.
 // silent has the addresses that give no sign, and closed those that refuse connections, as a firewall can for one that runs.
 func (c *Client) RulesAt(ctx context.Context, addresses []string) (answers map[string]access.Config, silent, closed []string) {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answers = map[string]access.Config{}
 	for _, address := range addresses {
 		asking.Go(func() {
+			ctx, cancel := c.patienceFor(ctx, address, reportTimeout)
+			defer cancel()
 			var rules access.Config
 			err := c.Get(ctx, address, "/rules", &rules)
 			mu.Lock()

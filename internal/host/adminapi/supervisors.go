@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"net/http"
 	"slices"
 	"sync"
@@ -32,12 +31,12 @@ func MostOf(shard *topology.Shard, counts func(*topology.Machine) bool) bool {
 
 // NoteBackup tells machines that a backup has just been finished, for their metrics. It reports whether any heard.
 func (c *Client) NoteBackup(ctx context.Context) (heard bool) {
-	ctx, cancel := context.WithTimeout(ctx, supervisorTimeout)
-	defer cancel()
 	var telling sync.WaitGroup
 	var once sync.Once
 	for _, m := range Stores(c.Cluster) {
 		telling.Go(func() {
+			ctx, cancel := c.patienceFor(ctx, m.AdminAddress, supervisorTimeout)
+			defer cancel()
 			if c.Post(ctx, m.AdminAddress, "/backed-up", nil, nil) == nil {
 				once.Do(func() { heard = true })
 			}
@@ -89,45 +88,6 @@ func (c *Client) oldViewAt(ctx context.Context, address string) (View, error) {
 	err := c.Get(ctx, address, "/cluster", &old)
 	old.State, old.Founding = catalog.State{Cluster: cmp.Or(old.ID, c.Cluster.ID), File: old.Text}, !old.Unconfirmed
 	return old.View, err
-}
-
-type supervisorsAnswer struct {
-	Supervisor
-	err error
-}
-
-// askSupervisors yields each machine's answer as it comes.
-func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine) iter.Seq[supervisorsAnswer] {
-	return func(yield func(supervisorsAnswer) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		answers := make(chan supervisorsAnswer, len(machines))
-		for _, m := range machines {
-			go func() { answers <- c.askSupervisor(ctx, m.AdminAddress) }()
-		}
-		for range machines {
-			if !yield(<-answers) {
-				return
-			}
-		}
-	}
-}
-
-// askSupervisor waits less for one that has hung before, since a command may make a dozen surveys.
-func (c *Client) askSupervisor(ctx context.Context, address string) supervisorsAnswer {
-	timeout := c.downAfter
-	if _, hung := c.hung.Load(address); hung {
-		timeout = min(timeout, statusTimeout)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	s, err := c.supervisorAt(ctx, address, 0)
-	if errors.Is(err, context.DeadlineExceeded) {
-		c.hung.Store(address, nil)
-	} else if err == nil {
-		c.hung.Delete(address)
-	}
-	return supervisorsAnswer{s, err}
 }
 
 // Supervisors returns brief views of those of some machines that answer, by the machine's name.

@@ -22,8 +22,11 @@ func (c *Client) survey(ctx context.Context) (s survey) {
 	asked := map[string]bool{}
 	ask := func(machines []*topology.Machine) {
 		machines = slices.DeleteFunc(slices.Clone(machines), func(m *topology.Machine) bool { return asked[m.AdminAddress] })
-		for a := range c.askSupervisors(ctx, machines) {
-			if asked[a.Address] = true; a.err == nil {
+		for _, m := range machines {
+			asked[m.AdminAddress] = true
+		}
+		for a := range c.askSupervisors(ctx, machines, s.isInformed) {
+			if a.err == nil {
 				s.answers = append(s.answers, a.Supervisor)
 			} else if !errors.Is(s.failure, errOtherCluster) {
 				s.failure = a.err
@@ -60,6 +63,11 @@ func (s survey) best() Supervisor {
 		return []uint64{count[a.State.Revision > 0], count[!a.IsNew()], a.State.Lineage.Epoch, a.State.Revision + count[a.Leads], count[a.Leads]}
 	}
 	return slices.MaxFunc(s.answers, func(a, b Supervisor) int { return slices.Compare(rank(a), rank(b)) })
+}
+
+// isInformed reports whether it has a copy of the catalog, and has heard any leader that an answer names. That may only be slow.
+func (s *survey) isInformed() bool {
+	return s.best().Leads || s.best().State.Revision > 0 && !slices.ContainsFunc(s.answers, func(a Supervisor) bool { return a.Leader != "" })
 }
 
 // followers counts the answers that are of the best one's lineage.
