@@ -23,6 +23,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/commands/split"
+	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -104,6 +105,12 @@ func TestTheOldShardReportsNoProgressForKeysBehindASplitsFence(t *testing.T) {
 	moving, staying := watch(sales+"a"), watch("stays")
 	check(t, moving())
 
+	admin, err := host.OpenDir(c.Dir)
+	check(t, err)
+	defer admin.Close()
+	hold, err := admin.Catalog().Hold(patient(t), "split") // or the cluster may lift the fence
+	check(t, err)
+	defer hold.Close()
 	cluster, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
 	check(t, err)
 	shard := livecopy.Connect(cluster, cluster.Default(), nil)
