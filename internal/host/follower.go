@@ -41,7 +41,7 @@ type follower struct {
 
 func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
 	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: tenure.NewCallers(s.cluster, stopGrace)}
-	s.cluster.SetLineage(s.Lineage.ID)
+	s.cluster.Kin.SetLineage(s.Lineage.ID)
 	f.giveWay(s.cluster)
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
@@ -78,7 +78,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.site.cluster.SetLineage(lineage)
+	f.site.cluster.Kin.SetLineage(lineage)
 	f.site.cluster.Follow(latest)
 	f.heard.Store(0)
 	f.takeShare(latest)

@@ -213,7 +213,7 @@ func (l *Local) resume(o MachineOptions, before *site) (err error) {
 	}
 	if denied := l.own.Admission.LiftedBy(l.cluster.Admission); denied != "" {
 		l.log.Error("this machine's own file has a denial that the cluster lacks, and it counts only once `keyspace apply` has made it", "file", o.Config, "denied", denied)
-	} else if edit, err := l.own.WithMembersOf(l.cluster); !stale && (err != nil || !edit.SameLayout(l.cluster)) {
+	} else if edit, err := (topology.Change{From: l.cluster, To: l.own}).KeepingMembers(); !stale && (err != nil || !edit.SameLayout(l.cluster)) {
 		l.log.Warn("this machine runs as the catalog says, and an edit of its own file counts only once `keyspace apply` has made it", "file", o.Config)
 	}
 	if stale {

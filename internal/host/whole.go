@@ -110,7 +110,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 }
 
 func (l *Local) checkFits(before *topology.Cluster) error {
-	if err := l.cluster.CheckChange(before); err != nil {
+	if err := (topology.Change{From: before, To: l.cluster}).Check(); err != nil {
 		return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
 	}
 	return nil

@@ -50,7 +50,7 @@ type peer struct {
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
-	h := link.Hello{Cluster: c.Cluster.ID, Lineage: c.Cluster.Lineage(), Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
+	h := link.Hello{Cluster: c.Cluster.ID, Lineage: c.Cluster.Kin.Lineage(), Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
 	if purpose == link.Raft { // for firstOwnership; on any other connection it would be held against a file from before a split
 		h.Claim = string(c.Cluster.Ownership(c.self.Shard).Append(nil))
 	}

@@ -29,9 +29,9 @@ type ShardStatus struct {
 }
 
 func (r *router) handleAdmin(mux *http.ServeMux) {
-	firstLineage := r.cluster.Lineage()
+	firstLineage := r.cluster.Kin.Lineage()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Lineage())}
+		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Kin.Lineage())}
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
 			status.Shards = append(status.Shards, ShardStatus{s.Name, r.shards[s].commitsEveryKey(), view.Term, view.Revision})

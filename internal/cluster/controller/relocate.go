@@ -80,7 +80,7 @@ func (h *healer) relocate(id string, pins topology.Pins, fits func(machine strin
 // aimAt makes a target that moves one process the catalog's. The generation stays, so that operators' files can still be applied.
 func (h *healer) aimAt(target *topology.Cluster, id, step string) error {
 	pins := h.File.PinsOf(id)
-	if err := h.takeFile(h.File.Toward(target)); err != nil {
+	if err := h.takeFile((topology.Change{From: h.File, To: target}).FirstStep()); err != nil {
 		return err
 	}
 	record := h.record()

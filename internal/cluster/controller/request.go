@@ -76,7 +76,7 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 			target.Generation, from.Generation)
 	case err != nil:
 		return nil, err
-	case first.AdvancesSplit(from) && next.Operation.Kind != catalog.Hold:
+	case (topology.Change{From: from, To: first}).AdvancesSplit() && next.Operation.Kind != catalog.Hold:
 		return nil, errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
 	next.Departing, next.Removed = departing, absentFrom(first, next.Removed)
@@ -87,14 +87,15 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 
 // firstStep returns target with the members that the groups have now, and the machines that those need.
 func firstStep(from, target *topology.Cluster) (*topology.Cluster, error) {
-	target, err := target.Beside(from)
+	target, err := (topology.Change{From: from, To: target}).Target()
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(target.WithGeneration(from.Generation+1).CheckChange(from), target.CheckPorts(from)); err != nil {
+	change := topology.Change{From: from, To: target}
+	if err := cmp.Or(change.CheckAsCommand(), change.CheckPorts()); err != nil {
 		return nil, err
 	}
-	first, err := from.Toward(target)
+	first, err := change.FirstStep()
 	if err != nil {
 		return nil, fmt.Errorf("a step on the way is not possible: %w", err)
 	}
@@ -110,7 +111,7 @@ func followMachines(next *catalog.State, from, to *topology.Cluster) {
 		}
 	}
 	renumbered := slices.Clone(next.Renumbered)
-	for _, r := range to.Readdressed(from) {
+	for _, r := range (topology.Change{From: from, To: to}).Readdressed() {
 		renumbered = append(renumbered, r.Machine.Name)
 	}
 	next.Renumbered = slices.Compact(slices.Sorted(slices.Values(renumbered)))

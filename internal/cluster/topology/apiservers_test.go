@@ -34,7 +34,7 @@ func TestRoutersFollowTheApiservers(t *testing.T) {
 		t.Errorf("replacing an apiserver's machine with another kind gave %v", err)
 	}
 	after := step("  - {name: c, apiserver: true}\n", map[string]int{"s": 6, "b": 6, "c": 6}, ReplaceMachine("a", "c"))
-	if between, err := before.Toward(after); err != nil || len(between.Routers) != len(after.Routers) {
+	if between, err := (Change{From: before, To: after}).FirstStep(); err != nil || len(between.Routers) != len(after.Routers) {
 		t.Errorf("a step of the change has other routers than its end, or fails: %v", err)
 	}
 	if was, now := before.Router("leases-b-a").Ports[0].Address, after.Router("leases-b-a").Ports[0].Address; was != now {

@@ -57,7 +57,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 	}
 	b := builder{source: s, local: local != nil, cluster: &Cluster{
 		followed:              new(atomic.Pointer[Cluster]),
-		kin:                   &kinship{callers: map[*context.CancelFunc]uint64{}},
+		Kin:                   &Kinship{callers: map[*context.CancelFunc]uint64{}},
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,
 		Generation:            s.Generation,

@@ -4,7 +4,7 @@
 // A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
 // steps: decode, check and expand the defaults, then place. The result depends
 // on the file alone, so every machine that reads it agrees. A Cluster is safe
-// for concurrent use. Once built it changes only in what Shard.Members and Replica.Locate answer, in its Lineage, and at a split's cutover.
+// for concurrent use. Once built it changes only in what Shard.Members and Replica.Locate answer, in its Kin, and at a split's cutover.
 package topology
 
 import (
@@ -62,14 +62,15 @@ type Cluster struct {
 	DisksNeverRolledBack bool
 	// HealAfter is how long a machine may be silent, or a replica out of service, before it is replaced.
 	HealAfter time.Duration
+	// Kin is no part of the file. A process sets it.
+	Kin *Kinship
 
 	file     file           // what Encode writes
 	text     []byte         // that, if it is at hand
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
 	followed *atomic.Pointer[Cluster] // the last file that Follow was given
-	kin      *kinship
-	cutover  *cutover // nil unless a shard is copying
+	cutover  *cutover                 // nil unless a shard is copying
 	shards   map[string]*Shard
 	replicas map[string]*Replica
 	routers  map[string]*Router
@@ -184,6 +185,14 @@ func (c *Cluster) Router(id string) *Router { return c.routers[id] }
 
 // Machine returns the machine with that name, or nil.
 func (c *Cluster) Machine(name string) *Machine { return c.machines[name] }
+
+// MachineAt returns the machine whose supervisor has an address, or nil.
+func (c *Cluster) MachineAt(adminAddress string) *Machine {
+	if i := slices.IndexFunc(c.Machines, func(m *Machine) bool { return m.AdminAddress == adminAddress }); i >= 0 {
+		return c.Machines[i]
+	}
+	return nil
+}
 
 // MachineNames returns the names of all machines.
 func (c *Cluster) MachineNames() []string {

@@ -34,7 +34,7 @@ func TestAnEditOfAnAnchorLeavesOtherMachinesAlone(t *testing.T) {
 }
 
 func TestTheEtcdPrefixCannotChange(t *testing.T) {
-	if err := mustParse(t, anchored+"etcd_prefix: /other\n").CheckChange(mustParse(t, anchored)); err == nil || !strings.Contains(err.Error(), "etcd_prefix") {
+	if err := (Change{From: mustParse(t, anchored), To: mustParse(t, anchored+"etcd_prefix: /other\n")}).Check(); err == nil || !strings.Contains(err.Error(), "etcd_prefix") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -49,7 +49,7 @@ func TestOnlyANewRouterMayWaitForAPort(t *testing.T) {
 		two + "placement: {x-a: 'm1:10', y-a: 'm1:11', x-a/unified: 'm1:20', y-a/unified: 'm1:30', default-1: 'm1:21'}":     false,
 		three + "placement: {x-a: 'm1:10', y-a: 'm1:11', x-a/unified: 'm1:20', y-a/unified: 'm1:30', z-a/unified: 'm1:21'}": true,
 	} {
-		if err := mustParse(t, machines+edit).CheckPorts(before); (err == nil) != allowed {
+		if err := (Change{From: before, To: mustParse(t, machines+edit)}).CheckPorts(); (err == nil) != allowed {
 			t.Errorf("%s: %v", edit, err)
 		}
 	}

@@ -88,13 +88,13 @@ func (b *builder) isOfNoStripe(name string) bool {
 	return parts != nil && b.cluster.shards[parts[1]] == nil && b.cluster.shards[parts[2]] != nil
 }
 
-// withEditionsOf returns c with the editions that take a running cluster to c's numbers of stripes.
-func (c *Cluster) withEditionsOf(running *Cluster) (*Cluster, error) {
-	f, outgoings := c.file, map[string]outgoing{}
+// withEditions returns To with the editions that take From's stripes to the numbers that it wants.
+func (c Change) withEditions() (*Cluster, error) {
+	f, outgoings := c.To.file, map[string]outgoing{}
 	f.Editions, f.Outgoing, f.Moving, f.Placement = map[string]uint64{}, nil, moving{}, maps.Clone(f.Placement)
-	var kept []*Shard // stay where they run, whatever c says
-	for _, shard := range c.Served() {
-		old := running.shards[shard.Name]
+	var kept []*Shard // stay where they run, whatever the new file says
+	for _, shard := range c.To.Served() {
+		old := c.From.shards[shard.Name]
 		if old == nil {
 			continue
 		}
@@ -103,7 +103,7 @@ func (c *Cluster) withEditionsOf(running *Cluster) (*Cluster, error) {
 		if has := len(old.WantedStripes()); stripes != has && !speltOut {
 			return nil, fmt.Errorf("%s has %d stripes, and the file's `placement` has %d: give the shard `stripes`, or start from the current file", shard.Name, has, stripes)
 		}
-		edition, out, err := running.editionsFor(old, stripes)
+		edition, out, err := c.From.editionsFor(old, stripes)
 		if err != nil {
 			return nil, err
 		}
@@ -114,15 +114,15 @@ func (c *Cluster) withEditionsOf(running *Cluster) (*Cluster, error) {
 			outgoings[shard.Name] = out
 		}
 		for _, stripe := range slices.Concat(old.Stripes, old.Spares) {
-			if known := c.shards[stripe.Name]; known == nil || known.Edition != stripe.Edition {
+			if known := c.To.shards[stripe.Name]; known == nil || known.Edition != stripe.Edition {
 				kept = append(kept, stripe)
 			}
 		}
 	}
-	if kept == nil && maps.Equal(f.Editions, c.file.Editions) && maps.Equal(outgoings, c.file.Outgoing) {
-		return c, nil
+	if kept == nil && maps.Equal(f.Editions, c.To.file.Editions) && maps.Equal(outgoings, c.To.file.Outgoing) {
+		return c.To, nil
 	}
-	return c.placeEditions(f, outgoings, kept, running)
+	return c.placeEditions(f, outgoings, kept)
 }
 
 // editionsFor returns the edition in which a running shard has so many stripes, and the outgoing one or zero.
@@ -141,29 +141,29 @@ func (c *Cluster) editionsFor(shard *Shard, stripes int) (uint64, outgoing, erro
 }
 
 // placeEditions places new stripes as if the outgoing ones had gone.
-func (c *Cluster) placeEditions(f file, outgoings map[string]outgoing, kept []*Shard, running *Cluster) (*Cluster, error) {
+func (c Change) placeEditions(f file, outgoings map[string]outgoing, kept []*Shard) (*Cluster, error) {
 	places := map[string]string{}
 	for _, stripe := range kept {
 		for i, place := range stripe.Wanted {
-			if c.machines[place.Machine] != nil {
+			if c.To.machines[place.Machine] != nil {
 				places[replicaID(stripe.Name, i+1)] = pinOf(place)
 			}
 		}
 	}
 	maps.Copy(f.Placement, places)
 	all := maps.Clone(f.Placement) // the first build drops the places of outgoing stripes
-	wanted, err := build(&source{file: f, reserved: running.Addresses()}, "", nil)
+	wanted, err := build(&source{file: f, reserved: c.From.Addresses()}, "", nil)
 	if err != nil {
 		return nil, err
 	}
 	f = wanted.file
 	maps.Copy(all, f.Placement)
 	f.Placement, f.Outgoing = all, outgoings
-	both, err := build(&source{file: f, reserved: running.Addresses()}, "", nil)
+	both, err := build(&source{file: f, reserved: c.From.Addresses()}, "", nil)
 	if err != nil {
 		return nil, err
 	}
-	pins := maps.Clone(c.pins)
+	pins := maps.Clone(c.To.pins)
 	for _, stripe := range kept {
 		for _, r := range both.shards[stripe.Name].Replicas {
 			pins[r.ID] = pin{machine: r.Machine}
@@ -199,7 +199,7 @@ func (c *Cluster) WithOneEdition(name string, switched bool) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return target.WithMembersOf(c)
+	return (Change{From: c, To: target}).KeepingMembers()
 }
 
 // SetEditions records the stripes that a change has given the shards.

@@ -9,15 +9,15 @@ import (
 // change returns the first file of a change to the text's, and that text as a command then saves it.
 func change(t *testing.T, running *Cluster, text string) (*Cluster, string) {
 	t.Helper()
-	target, err := mustParse(t, text).Beside(running)
+	target, err := (Change{From: running, To: mustParse(t, text)}).Target()
 	if err == nil {
-		err = target.CheckMoves(running)
+		err = (Change{From: running, To: target}).CheckMoves()
 	}
 	if err == nil {
-		target, err = running.Toward(target.WithGeneration(running.Generation + 1))
+		target, err = (Change{From: running, To: target.WithGeneration(running.Generation + 1)}).FirstStep()
 	}
 	if err == nil {
-		err = target.CheckChange(running)
+		err = (Change{From: running, To: target}).Check()
 	}
 	if err != nil {
 		t.Fatal(err)
@@ -70,7 +70,7 @@ func TestAPlacementThatLacksAStripeChangesNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 	short := regexp.MustCompile(`  events-s4-.*\n`).ReplaceAllString(string(planned), "")
-	if _, err := mustParse(t, short).Beside(mustParse(t, string(planned))); err == nil || !strings.Contains(err.Error(), "give the shard `stripes`") {
+	if _, err := (Change{From: mustParse(t, string(planned)), To: mustParse(t, short)}).Target(); err == nil || !strings.Contains(err.Error(), "give the shard `stripes`") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -87,7 +87,7 @@ func TestStripesStayAfterACallOffThatCameTooLate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	back, err := mustParse(t, text).Beside(switched)
+	back, err := (Change{From: switched, To: mustParse(t, text)}).Target()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -12,43 +12,44 @@ import (
 // and a replica that follows its machine into a lineage hangs up on those of any other. A router is restarted instead.
 // A lineage of 0 is a command's, or that of a machine whose catalog has yet to be founded, and passes for any.
 
-type kinship struct {
+// A Kinship is the lineage that a process follows, and the callers that it has admitted by that.
+type Kinship struct {
 	mu      sync.Mutex
 	lineage uint64
 	callers map[*context.CancelFunc]uint64
 }
 
 // Lineage returns the ID of the catalog's lineage that the process follows, or 0.
-func (c *Cluster) Lineage() uint64 {
-	c.kin.mu.Lock()
-	defer c.kin.mu.Unlock()
-	return c.kin.lineage
+func (k *Kinship) Lineage() uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.lineage
 }
 
 // SetLineage also hangs up on the callers of any other.
-func (c *Cluster) SetLineage(lineage uint64) {
-	c.kin.mu.Lock()
-	defer c.kin.mu.Unlock()
-	c.kin.lineage = lineage
-	for hangUp, theirs := range c.kin.callers {
+func (k *Kinship) SetLineage(lineage uint64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.lineage = lineage
+	for hangUp, theirs := range k.callers {
 		if areStrangers(lineage, theirs) {
 			(*hangUp)()
 		}
 	}
 }
 
-// AdmitKin refuses a caller of another lineage, and calls hangUp if it becomes one before release.
-func (c *Cluster) AdmitKin(theirs uint64, hangUp context.CancelFunc) (release func(), err error) {
-	c.kin.mu.Lock()
-	defer c.kin.mu.Unlock()
-	if areStrangers(c.kin.lineage, theirs) {
-		return func() {}, fmt.Errorf("a restore has left one of the two machines behind: this one is of lineage %x, and the caller of %x", c.kin.lineage, theirs)
+// Admit refuses a caller of another lineage, and calls hangUp if it becomes one before release.
+func (k *Kinship) Admit(theirs uint64, hangUp context.CancelFunc) (release func(), err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if areStrangers(k.lineage, theirs) {
+		return func() {}, fmt.Errorf("a restore has left one of the two machines behind: this one is of lineage %x, and the caller of %x", k.lineage, theirs)
 	}
-	c.kin.callers[&hangUp] = theirs
+	k.callers[&hangUp] = theirs
 	return func() {
-		c.kin.mu.Lock()
-		defer c.kin.mu.Unlock()
-		delete(c.kin.callers, &hangUp)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		delete(k.callers, &hangUp)
 	}, nil
 }
 

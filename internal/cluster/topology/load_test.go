@@ -167,7 +167,7 @@ func FuzzParse(f *testing.F) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if err := mustParse(t, string(encoded)).CheckChange(c); err != nil {
+			if err := (Change{From: c, To: mustParse(t, string(encoded))}).Check(); err != nil {
 				t.Fatal(err)
 			}
 		}

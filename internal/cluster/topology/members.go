@@ -166,22 +166,6 @@ func (c *Cluster) withMembers(f file, members func(*Shard) []roster.Member) (*Cl
 	return changed, err
 }
 
-// WithMembersOf returns c with the members that a running cluster has, on machines that c may have renamed.
-func (c *Cluster) WithMembersOf(running *Cluster) (*Cluster, error) {
-	return c.withMembers(c.file, func(s *Shard) []roster.Member { return c.membersIn(running, s) })
-}
-
-func (c *Cluster) membersIn(running *Cluster, shard *Shard) []roster.Member {
-	members := cmp.Or(running.Shard(shard.Name), shard).Listed()
-	for i, m := range members {
-		seat := roster.Seat(m.ID)
-		if seat <= len(shard.Wanted) && c.Machine(m.Machine) == nil && c.MachineAt(running.Machine(m.Machine).AdminAddress) == c.Machine(shard.Wanted[seat-1].Machine) {
-			members[i].Machine = shard.Wanted[seat-1].Machine
-		}
-	}
-	return members
-}
-
 // WithGroups returns c with other members for some groups.
 func (c *Cluster) WithGroups(changed map[string][]roster.Member) (*Cluster, error) {
 	return c.withMembers(c.file, func(s *Shard) []roster.Member {
@@ -190,27 +174,6 @@ func (c *Cluster) WithGroups(changed map[string][]roster.Member) (*Cluster, erro
 		}
 		return s.Listed()
 	})
-}
-
-// Toward returns the first step from c to target: target in every way, except that the groups keep
-// their members. It has the machines of both, so that one which is leaving can still be told what to stop.
-func (c *Cluster) Toward(target *Cluster) (*Cluster, error) {
-	f := target.file
-	f.Machines, f.Placement = slices.Clone(f.Machines), maps.Clone(f.Placement)
-	for _, m := range c.file.Machines {
-		if target.machines[m.Name] == nil && !c.isRenamedIn(target, m.Name) {
-			m.Apiserver = false // target has no routers there
-			f.Machines = append(f.Machines, m)
-			f.Placement[hostListener(m.Name)] = c.file.Placement[hostListener(m.Name)]
-		}
-	}
-	return target.withMembers(f, func(s *Shard) []roster.Member { return target.membersIn(c, s) })
-}
-
-// isRenamedIn reports whether target has a new machine at the address of one that it lacks.
-func (c *Cluster) isRenamedIn(target *Cluster, name string) bool {
-	successor := target.MachineAt(c.machines[name].AdminAddress)
-	return successor != nil && c.machines[successor.Name] == nil
 }
 
 // Without returns c without some machines that have no process left.
@@ -235,38 +198,6 @@ func (c *Cluster) Arrived() (*Cluster, error) {
 		}
 		return members
 	})
-}
-
-// Beside returns c as the target of a change to a running cluster. A replica that moves runs beside its old self, so it
-// gets other ports if that has them, as it may where machines share a host. One whose move is called off gets its own back.
-// So do new stripes run beside the old ones.
-func (c *Cluster) Beside(running *Cluster) (*Cluster, error) {
-	c, err := c.withEditionsOf(running)
-	if err != nil {
-		return nil, err
-	}
-	s := &source{file: c.file, reserved: running.Addresses()}
-	s.Placement, s.Moving = maps.Clone(s.Placement), moving{}
-	held := map[string]bool{}
-	for _, shard := range running.Shards {
-		for _, r := range shard.Replicas {
-			held[r.Address], held[r.AdminAddress] = true, true
-		}
-	}
-	for _, r := range c.replicas {
-		switch old := running.ReplicaOn(r.ID, r.Machine.Name); {
-		case r.Leaving:
-		case old != nil && old.Leaving:
-			s.Placement[r.ID] = pinOf(old.Place())
-		case old == nil && (held[r.Address] || held[r.AdminAddress]):
-			s.Placement[r.ID] = r.Machine.Name
-		}
-	}
-	target, err := build(s, "", nil)
-	if err == nil {
-		target.pins = c.pins
-	}
-	return target, err
 }
 
 // SetMembers records the ports and member numbers that a change has given the replicas.

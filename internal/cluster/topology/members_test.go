@@ -37,7 +37,7 @@ func TestASpareTakesOverTheOldMachinesPart(t *testing.T) {
 func TestASuccessorOnTheSameHostGetsOtherPorts(t *testing.T) {
 	planned := mustPlan(t, "machines: [{name: a, address: 127.0.0.1}, {name: b, address: 127.0.0.1}]\nshards: [{name: default, replicas: 1}]")
 	running := mustParse(t, planned)
-	target, err := mustParse(t, strings.Replace(planned, "default-1: a:", "default-1: b:", 1)).Beside(running)
+	target, err := (Change{From: running, To: mustParse(t, strings.Replace(planned, "default-1: a:", "default-1: b:", 1))}).Target()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -115,7 +115,7 @@ func TestAPlannedClusterNeverMovesByItself(t *testing.T) {
 	}
 	before := mustParse(t, string(planned))
 	after := mustParse(t, strings.Replace(string(planned), "machines:\n", "machines:\n  - {name: new, zone: z0}\n", 1))
-	if !slices.Equal(before.Addresses(), slices.DeleteFunc(after.Addresses(), func(a string) bool { return a == "new:2379" })) || after.CheckChange(before) != nil || after.CheckMoves(before) != nil {
+	if !slices.Equal(before.Addresses(), slices.DeleteFunc(after.Addresses(), func(a string) bool { return a == "new:2379" })) || (Change{From: before, To: after}).Check() != nil || (Change{From: before, To: after}).CheckMoves() != nil {
 		t.Errorf("a fifth machine changed\n%v to\n%v", before.Addresses(), after.Addresses())
 	}
 }
@@ -135,9 +135,9 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		"machines: [a, b, c]\nshards: [{name: leases, prefixes: [/l]}, {name: events, stripes: 2}]": "strand",
 	} {
 		after := mustParse(t, text)
-		err := after.CheckChange(before)
+		err := (Change{From: before, To: after}).Check()
 		if err == nil {
-			err = after.CheckMoves(before)
+			err = (Change{From: before, To: after}).CheckMoves()
 		}
 		if (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
@@ -170,7 +170,7 @@ func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
 				t.Errorf("%s: %s went from %s to %s", name, id, old.Address, target.Replica(id).Address)
 			}
 		}
-		step, err := before.Toward(target)
+		step, err := (Change{From: before, To: target}).FirstStep()
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}

@@ -76,7 +76,7 @@ func (c *Cluster) Relocated(id string, pins Pins, unfit []string, kept []Pins) (
 	if r := target.Replica(id); slices.Contains(unfit, to.Name) || r != nil && slices.ContainsFunc(r.Shard.Replicas, crowds) {
 		return nil, ErrNoMachine
 	}
-	return target.Beside(c)
+	return (Change{From: c, To: target}).Target()
 }
 
 // ZoneGain reports whether a group's replica on one machine may go to another, and by how much that thins the group out in its zones.

@@ -3,7 +3,6 @@ package topology
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -122,32 +121,6 @@ func (b *builder) checkSplit(at path, e shardEntry) error {
 		return b.errorf(at.to("split"), "another shard is still copying: finish that split first")
 	}
 	return nil
-}
-
-// checkSplitStep allows a split to begin or to end, in a file that `keyspace split` has pushed. old is nil for a new shard.
-func (c *Cluster) checkSplitStep(before *Cluster, shard, old *Shard) error {
-	pushed := c.Generation > before.Generation
-	switch {
-	case old == nil && shard.IsSpare() && pushed:
-	case old == nil && shard.Whole != nil:
-		return errStripes(before.Shard(shard.Whole.Name))
-	case old == nil && (shard.Split != Copying || !pushed):
-		return fmt.Errorf("the new shard %s would strand the keys under %s, which the shard %s holds (`keyspace split` can move them)",
-			shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Name)
-	case old != nil && old.Split != shard.Split && (old.Split != Copying || shard.Split != SplitOff || !pushed):
-		return fmt.Errorf("the shard %s must keep `split: %s`", shard.Name, cmp.Or(old.Split, `""`))
-	case old != nil && old.From != nil && old.From.Name != shard.From.Name:
-		return fmt.Errorf("the shard %s must keep `from: %s`", shard.Name, old.From.Name)
-	}
-	return nil
-}
-
-// AdvancesSplit reports whether c begins or ends a split that before has not.
-func (c *Cluster) AdvancesSplit(before *Cluster) bool {
-	return slices.ContainsFunc(c.Shards, func(s *Shard) bool {
-		old := before.shards[s.Name]
-		return s.Split != "" && (old == nil || old.Split != s.Split)
-	})
 }
 
 // Serves reports whether a port may pass calls to s. A shard's port goes on

@@ -17,7 +17,7 @@ func succeed(t *testing.T, c, next *Cluster) *Cluster {
 		t.Fatal(err)
 	}
 	next = mustParse(t, string(text))
-	if err := next.CheckChange(c); err != nil {
+	if err := (Change{From: c, To: next}).Check(); err != nil {
 		t.Fatal(err)
 	}
 	return next

@@ -38,7 +38,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	before := s.cluster
-	if target, err = target.Beside(before); err != nil {
+	if target, err = (topology.Change{From: before, To: target}).Target(); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
@@ -128,15 +128,16 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 
 // checkTarget refuses what cannot be done, before anything has changed.
 func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o ApplyOptions) error {
-	first, err := s.cluster.Toward(target)
+	change := topology.Change{From: s.cluster, To: target}
+	first, err := change.FirstStep()
 	if target.Generation < s.cluster.Generation && (err != nil || !s.isAimingAt(target, first)) {
 		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
 			target.Generation, s.cluster.Generation)
 	}
-	if target.AdvancesSplit(s.cluster) {
+	if change.AdvancesSplit() {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
+	if err := cmp.Or(change.CheckAsCommand(), change.CheckMoves(), change.CheckPorts(), s.checkRoles(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
 		return err
 	}
 	if err != nil {

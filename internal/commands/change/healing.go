@@ -28,7 +28,7 @@ func AskHealed(ctx context.Context, client *adminapi.Client) (Healed, error) {
 		return h, err
 	}
 	h.Edits = []topology.Edit{topology.AsHealed(running, h.record.Left)}
-	return h, client.Cluster.CheckMoves(running) // an edit pins every process, which would hide such a move
+	return h, (topology.Change{From: running, To: client.Cluster}).CheckMoves() // an edit pins every process, which would hide such a move
 }
 
 // Spares reports whether a machine is left empty on purpose. Healing fills it again once it is sound.

@@ -49,7 +49,7 @@ func (s *session) checkDenials(inForce access.Config, target *topology.Cluster, 
 	if lifted == "" {
 		return nil
 	}
-	if first, err := s.cluster.Toward(target); err != nil || o.OnlyMoves || !s.isAimingAt(target, first.WithAdmission(s.cluster.Admission)) {
+	if first, err := (topology.Change{From: s.cluster, To: target}).FirstStep(); err != nil || o.OnlyMoves || !s.isAimingAt(target, first.WithAdmission(s.cluster.Admission)) {
 		return fmt.Errorf("the cluster runs a rule that denies %s, and the file lacks it: add it, or first lift it with an apply that changes nothing else", lifted)
 	}
 	s.say("lifting a rule that denies %s", lifted)

@@ -102,7 +102,7 @@ func (r *reign) begin(latest Copy) {
 	first := r.world.State == nil
 	r.world.State, r.world.File, r.world.Groups, r.since = latest.State, latest.Cluster, nil, time.Now()
 	r.world.Editions, r.world.Shortened = nil, nil
-	latest.Cluster.SetLineage(latest.Lineage.ID)
+	latest.Cluster.Kin.SetLineage(latest.Lineage.ID)
 	if first && !r.Whole {
 		r.Log.Info("this machine leads the catalog", "revision", latest.Revision)
 	}

@@ -29,7 +29,7 @@ type Callers struct {
 
 // NewCallers returns a replica's side. A router that is dropped while it is connected has grace to finish its calls.
 func NewCallers(file *topology.Cluster, grace time.Duration) *Callers {
-	return &Callers{lineage: file.Lineage, grace: grace, file: file, open: map[*caller]bool{}}
+	return &Callers{lineage: file.Kin.Lineage, grace: grace, file: file, open: map[*caller]bool{}}
 }
 
 // dropsLocked does not take a router for dropped that may only have a later file.

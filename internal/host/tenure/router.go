@@ -51,7 +51,7 @@ var ErrDropped = errors.New("the cluster no longer has this router")
 
 // NewRouter also returns a context that ends if the router is dropped.
 func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Process) (*Router, context.Context) {
-	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name), lineage: file.Lineage, tickedAt: time.Now()}
+	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name), lineage: file.Kin.Lineage, tickedAt: time.Now()}
 	r.running, r.end = context.WithCancelCause(ctx)
 	go func() {
 		for pause.For(r.running, tickEvery) {

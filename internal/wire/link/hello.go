@@ -41,7 +41,7 @@ const (
 // A Hello opens a connection and names the replica that the dialer means to reach.
 type Hello struct {
 	Cluster string
-	Lineage uint64 // see topology.Cluster.AdmitKin
+	Lineage uint64 // see topology.Kinship
 	Shard   string
 	To      uint64
 	From    uint64 // the dialer, if it is a replica

@@ -169,7 +169,7 @@ func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 	cluster, shard := c.options.Cluster, c.options.Shard
-	hello := link.Hello{Cluster: cluster.ID, Lineage: cluster.Lineage(), Shard: shard.Name, To: r.id, FromAddress: c.tenure().Name(), Purpose: purpose}
+	hello := link.Hello{Cluster: cluster.ID, Lineage: cluster.Kin.Lineage(), Shard: shard.Name, To: r.id, FromAddress: c.tenure().Name(), Purpose: purpose}
 	if !c.options.Keyless {
 		hello.Claim = string(cluster.Ownership(shard).Append(nil))
 	}
