@@ -66,7 +66,7 @@ func Routes() (*http.ServeMux, prometheus.Registerer) {
 // Serve starts an admin server.
 func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
 	// A command whose machine has died keeps its hold on the catalog until its connections are given up.
-	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 10}}
+	config := net.ListenConfig{KeepAliveConfig: keepAlive}
 	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
@@ -74,6 +74,7 @@ func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Lo
 	server := &http.Server{
 		// A plaintext port on loopback is within reach of any web page in a local browser.
 		Handler:           http.NewCrossOriginProtection().Handler(RefuseOtherNames(address, guard(store, routes))),
+		ConnContext:       withConn,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),

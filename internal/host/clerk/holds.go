@@ -1,11 +1,13 @@
 package clerk
 
 import (
+	"cmp"
 	"net/http"
 	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/host/adminserver"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -80,7 +82,7 @@ func (c *Clerk) EndAbandonedHold() {
 func (c *Clerk) serveHold(w http.ResponseWriter, r *http.Request) {
 	id := r.FormValue("id")
 	latest, err := c.awaitTurn(r.Context())
-	if err != nil {
+	if err = cmp.Or(err, adminserver.EndIfVanished(r)); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
