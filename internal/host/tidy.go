@@ -82,7 +82,7 @@ func (s *site) wasRemoved(ctx context.Context, client *adminapi.Client, folder s
 	return false
 }
 
-// deleteIn deletes the folders with a suffix that may go, at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
+// deleteIn deletes the folders with a suffix that may go, slowly, since freeing a large file at once stalls other syncs.
 func (d dir) deleteIn(root, suffix string, mayGo func(folder string) bool) error {
 	leavers, err := os.ReadDir(root)
 	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool {
@@ -91,7 +91,7 @@ func (d dir) deleteIn(root, suffix string, mayGo func(folder string) bool) error
 	if err != nil || len(leavers) == 0 {
 		return err
 	}
-	paced, err := disk.ForReplica(disk.Options{Dir: root, RunDir: d.path("run"), Bulk: true})
+	paced, err := disk.ForReplica(disk.Options{Dir: root, RunDir: d.path("run"), Bulk: true, Leisurely: true})
 	if err != nil {
 		return err
 	}

@@ -9,11 +9,12 @@ import (
 // A pacedFS makes one replica's writes take tokens from a bucket, or set its rate.
 type pacedFS struct {
 	FS
-	meter    meter
-	bucket   *bucket // takes a critical log's reports
-	critical bool
-	bulk     bool
-	logLead  time.Duration // how long before they are due the log's bytes may go
+	meter     meter
+	bucket    *bucket // takes a critical log's reports
+	critical  bool
+	bulk      bool
+	leisurely bool
+	logLead   time.Duration // how long before they are due the log's bytes may go
 }
 
 // A meter says how much may be written at once, and when.
@@ -34,7 +35,7 @@ func (steps) operate(time.Time, int) time.Duration { return 0 }
 
 func newPacedFS(files FS, p *bucket, o Options) *pacedFS {
 	// A lead puts a log ahead of snapshots, and a normal shard ahead of a bulk one.
-	fs := &pacedFS{FS: files, meter: p, bucket: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
+	fs := &pacedFS{FS: files, meter: p, bucket: p, critical: o.Critical, bulk: o.Bulk, leisurely: o.Leisurely, logLead: 12 * time.Millisecond}
 	if o.Bulk {
 		fs.logLead = 4 * time.Millisecond
 	}
@@ -72,17 +73,21 @@ func (p *pacedFS) wrap(f File, use Use) File {
 // would make one long journal commit, and perhaps a long discard. Each step delays
 // every sync on the disk, so it rests between steps for longer than they take.
 func (p *pacedFS) Remove(path string) error {
-	const freedPerStep, restFactor, longestRest = 16 << 20, 4, 50 * time.Millisecond
+	const freedPerStep, worthARest = 16 << 20, 1 << 20
+	restFactor, longestRest, left := time.Duration(4), 50*time.Millisecond, int64(freedPerStep)
+	if p.leisurely {
+		restFactor, longestRest, left = 9, 2*time.Second, worthARest
+	}
 	f, err := p.FS.Open(path)
 	if err != nil {
 		return err
 	}
 	size, err := f.Size()
-	for err == nil && size > freedPerStep {
+	for err == nil && size > left {
 		time.Sleep(p.meter.take(time.Now(), p.meter.stepBytes(time.Now())))
 		time.Sleep(p.meter.operate(time.Now(), 1+syncOperations))
 		began := time.Now()
-		size -= freedPerStep
+		size = max(size-freedPerStep, 0)
 		if err = f.Truncate(size); err == nil {
 			err = f.Sync()
 		}

@@ -16,6 +16,8 @@ type Options struct {
 	RunDir   string // shared by the processes of this machine
 	Critical bool   // the shard's class; neither means normal
 	Bulk     bool
+	// Leisurely says that no writer waits for the space that Remove frees, so that it can leave the disk alone nine tenths of the time.
+	Leisurely bool
 	// Provisioned and Operations are the bytes and operations a second that the disk is known to have, or 0. A critical replica passes them on.
 	Provisioned, Operations int64
 }
