@@ -19,7 +19,7 @@ Each lease has a *keeper*, one stripe that never forgets it. A recovery of the o
 
 ## What it gains
 
-3,000 leases with no keys leave 3,000 records in four stripes, where they left 12,000. The limit on leases is now the whole shard's budget, up to the ordering group's 512 MiB.
+On a running cluster, 100,000 leases with hardly any keys left about 33,000 in each of three stripes, after a change of stripes and a recovery. Puts on forgotten leases succeeded at each step, and after a restore. The limit on leases is now the whole shard's budget, up to the ordering group's 512 MiB.
 **A lease still takes 50 bytes wherever it has a key.** kube-apiserver puts up to 1,000 Events on one, so a flood of new Events gains little. Leases whose Events were all written again, and leases of one key each, gain fully. I did not measure a flood's mix.
 After a restore, a recovery or a change of stripes, each stripe briefly holds them all.
 
@@ -28,3 +28,5 @@ After a restore, a recovery or a change of stripes, each stripe briefly holds th
 One test takes a shard that forgets all it may, and one that forgets nothing, through the same random steps and recoveries.
 About one seed in 150 differed at first. A recovered stripe was told again of a lease that had been granted just after its entry first ran, so a put that had failed now succeeded.
 A recovery now repeats the directives that it has kept, and adds leases only where those are lost. After that, 2,000 seeds agree.
+
+The simulation forgets all it may too. With the ordering group made to tell no lease again, 21 of its first seeds failed.

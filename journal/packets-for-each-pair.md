@@ -49,6 +49,10 @@ With 9 stripes, 16 routers and 2 ms between machines, the pace raised a get's me
 
 **A wrong guess.** I first sent all of a wide shard's reads to its leaders, since that needs a third of the connections. It is right only where every machine leads a stripe, and is kept for that case.
 
+**Counted later, by socket.** Four stripes with 20 routers at 8,000 events/s gave each leader 3,100 packets a second: 2,130 with routers, 820 with followers and 120 with the ordering leader. A fifth were bare acknowledgements.
+Each follower had 1,900. So a pair now makes about 107 a second, and the pace keeps their sum constant up to 50 routers.
+The leader also moved 2.7 MB a second, against a follower's 1.5. Relaying the log would even that out, at every width alike. I did not build it, since loopback cannot show the gain.
+
 ## A get's round trips
 
 A get asked the ordering leader, which asked the routers, and then asked its stripe. It now asks the stripe meanwhile, unless most stripes changed during the last round, and uses the reply if the round bears it out.
