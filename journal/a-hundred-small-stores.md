@@ -64,3 +64,23 @@ The lease promise held in every run, and the gate of 25 ms in none. Leaders' mac
 
 Those runs had placements written by hand, and no pods. The next question is **whether the plan that an operator gets for 100 small machines carries the brief's whole rollout, and heals without stalling it.**
 It takes 20 stores of two cores, 80 of one, and 16 clients. A thousand machines are worth starting only if this holds.
+
+All three runs were of 788436a2. The first two had no flood: I gave the drills too little time to store their objects, and then a bug refused those.
+
+1. Five stores were destroyed, and every group was whole 10 s after `heal_after`. But **healing had put a stripe beside a replica of `nodes`, and cut that shard's budget from 3.2 GiB to 350 MiB.**
+2. So the second run's Nodes were refused. With three more stores dead, `status` took 1.7 s, where it had taken 0.2 with none.
+3. The 92 that were left got a new plan, with 25 stripes of events and 14 of pods. The lease leader's machine and two others were destroyed at 44 s.
+
+| Seconds | Events stored/s | Their p99 | Lease p99 |
+|---|--:|--:|--:|
+| Before the deaths | 146,000 | 0.7 s | 63 ms |
+| The twelve around them | 144,000 | 1.2 s | 232 ms |
+| Until healing began | 149,000 | 1.8 s | 43 ms |
+| **While it ran** | **102,000** | 3.4 s | 79 ms |
+
+Every renewal was stored, with a p99 of 73 ms over the run, and three records of calls were clean.
+
+**Healing's stall was not where I had looked for it.** After the earlier runs we had blamed the newcomers' copying, and changed their placement. This time I had `top` of machines that healing did not touch.
+Their supervisors took up to half the core, nearly all in the kernel, and grew from 40 MB to 190. I first suspected the parsing of the cluster file, which turned out to take 5 ms and 2 MB.
+The clue was that only supervisors beside replicas with data had grown. At each change of the file, a supervisor asks whose log each folder holds.
+It did so by reading the log as nobody's and taking the name from the error, and that error sent it on to the next segment. **So each step of any move had every machine read all its logs.** It now reads one header.

@@ -64,9 +64,8 @@ func (s *site) setAsideEditions(before *site) error {
 
 // ownerOf returns the member whose log is in a folder. The shard is nil if that holds no log of this cluster.
 func (s *site) ownerOf(folder string) (wal.Identity, *topology.Shard) {
-	_, err := wal.PeekHistory(disk.OS(), folder, wal.Identity{})
-	if foreign, ok := errors.AsType[*wal.ForeignError](err); ok && foreign.Owner.Cluster == s.cluster.ID {
-		return foreign.Owner, s.cluster.Shard(foreign.Owner.Shard)
+	if owner, ok := wal.PeekOwner(disk.OS(), folder); ok && owner.Cluster == s.cluster.ID {
+		return owner, s.cluster.Shard(owner.Shard)
 	}
 	return wal.Identity{}, nil
 }

@@ -75,19 +75,19 @@ func checkHeader(path string, b []byte, magic string, want Identity) (uint64, er
 		return 0, fmt.Errorf("%s has format version %d, which %s", path, format, n.TooNew())
 	}
 	if got := (Identity{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), Replica: r.Uint()}); got != want {
-		return 0, &ForeignError{path, got, want}
+		return 0, &foreignError{path, got, want}
 	}
 	return format, nil
 }
 
-// A ForeignError says that a file is another replica's.
-type ForeignError struct {
+// A foreignError says that a file is another replica's.
+type foreignError struct {
 	path        string
-	Owner, want Identity
+	owner, want Identity
 }
 
-func (e *ForeignError) Error() string {
-	return fmt.Sprintf("%s belongs to %v, not to %v", e.path, e.Owner, e.want)
+func (e *foreignError) Error() string {
+	return fmt.Sprintf("%s belongs to %v, not to %v", e.path, e.owner, e.want)
 }
 
 // A directory is where one replica's files are.

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 
 	"example.com/keyspace.git/internal/replica/disk"
 )
@@ -39,6 +41,26 @@ func PeekHistory(fs disk.FS, path string, id Identity) (History, error) {
 		err = cmp.Or(err, unread)
 	}
 	return History{}, cmp.Or(err, errNoSegments)
+}
+
+// PeekOwner returns whose log is in a directory, if a segment says. It reads only a header, so it is cheap beside a busy replica.
+func PeekOwner(fs disk.FS, path string) (Identity, bool) {
+	d := directory{fs: fs, path: path}
+	numbers, _ := d.numbers(segmentSuffix)
+	for _, number := range slices.Backward(numbers) {
+		f, err := fs.Open(d.file(number, segmentSuffix))
+		if err != nil {
+			continue
+		}
+		header := make([]byte, headerBytes)
+		_, _ = f.ReadAt(header, 0) // its checksum shows a failure
+		_ = f.Close()
+		_, err = checkHeader(path, header, segmentMagic, Identity{})
+		if foreign, ok := errors.AsType[*foreignError](err); ok {
+			return foreign.owner, true
+		}
+	}
+	return Identity{}, false
 }
 
 // Name returns one number that tells this history from others.
