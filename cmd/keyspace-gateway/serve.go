@@ -22,6 +22,9 @@ import (
 // A collection visits every connection and watch, and delays Leases while it lasts. This makes them rare, where memory allows.
 const gcPercent = 400
 
+// mostHugeBytes holds the heap of 30,000 nodes.
+const mostHugeBytes = 4 << 30
+
 type serveOptions struct {
 	gateway.Options
 	listen, metricsListen string
@@ -77,6 +80,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	useHugePages(min(o.Memory/4, mostHugeBytes))
 	o.Pulse = pulse.Inherited()
 	// A signal to the whole group comes a second time from the parent, and must not cut the shutdown short.
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)

@@ -24,8 +24,10 @@ const (
 	mostTurns   = 4096 // in a round
 	// After so many turns a loop lets other goroutines run, and gives its hurried sockets a turn.
 	turnsInARow = 32
-	// A loop that has found several sockets ready begins its next round no sooner than this, so that they share one wake-up.
-	shortestRound = 500 * time.Microsecond
+	// A loop that has found several sockets ready begins its next round no sooner than this, so that they share one wake-up, and one write to each router.
+	// The more sockets it has, the more that saves. A few clients that wait for each answer would only be slowed.
+	restPerSocket       = 2 * time.Microsecond
+	leastRest, mostRest = 500 * time.Microsecond, 2 * time.Millisecond
 )
 
 // An Owner uses a Socket. Its methods run on one loop, and must not wait.
@@ -135,13 +137,19 @@ func (l *loop) run(ctx context.Context) {
 		}
 		began := time.Now()
 		l.round(ready, buffer)
-		if rest := shortestRound - time.Since(began); rest > 0 && len(ready) > 1 {
+		if rest := l.shortestRound() - time.Since(began); rest > 0 && len(ready) > 1 {
 			time.Sleep(rest)
 		} else {
 			runtime.Gosched() // for the goroutines that the turns have woken
 		}
 		l.lag.Store(int64(time.Since(began)))
 	}
+}
+
+func (l *loop) shortestRound() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return min(max(time.Duration(len(l.sockets))*restPerSocket, leastRest), mostRest)
 }
 
 func (l *loop) round(ready []int, buffer []byte) {
