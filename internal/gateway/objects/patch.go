@@ -32,14 +32,24 @@ func anyRepeat(body []byte, oldCount int32) (repeat, bool) {
 	return repeat{*patch.Count, given(*patch.LastTimestamp), given(*patch.Message)}, true
 }
 
-// usualRepeat is a quicker anyRepeat, for just the bytes that client-go writes, if its texts need no escapes.
+var escapedQuote = []byte(`\"`)
+
+// usualRepeat is a quicker anyRepeat, for just the bytes that client-go writes, if nothing but the message's quotes needs an escape.
 func usualRepeat(body []byte) (repeat, bool) {
 	rest, begins := bytes.CutPrefix(body, []byte(`{"count":`))
 	rest, ends := bytes.CutSuffix(rest, []byte(`"}`))
 	digits, rest, _ := bytes.Cut(rest, []byte(`,"lastTimestamp":"`))
 	last, message, whole := bytes.Cut(rest, []byte(`","message":"`))
-	if !begins || !ends || !whole || len(body) > MaxBytes || !literal(last) || !literal(message) {
+	if !begins || !ends || !whole || len(body) > MaxBytes || !literal(last) {
 		return repeat{}, false
+	}
+	for part := range bytes.SplitSeq(message, escapedQuote) {
+		if !literal(part) {
+			return repeat{}, false
+		}
+	}
+	if bytes.Contains(message, escapedQuote) {
+		message = bytes.ReplaceAll(message, escapedQuote, escapedQuote[1:])
 	}
 	count, err := strconv.ParseUint(string(digits), 10, 31)
 	return repeat{int32(count), last, message}, err == nil && digits[0] != '0'

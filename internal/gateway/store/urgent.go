@@ -39,7 +39,9 @@ func (s *Shard) SwapUrgently(key string, expected int64, value []byte, done func
 		done(0, ErrUnapplied)
 		return
 	}
-	u := &urgentSwap{shard: s, key: key, expected: expected, request: appendSwap(nil, key, expected, 0, value), value: value, first: first, tries: 1, done: done}
+	const framingBytes = 64
+	request := appendSwap(make([]byte, 0, 3*len(key)+len(value)+framingBytes), key, expected, 0, value)
+	u := &urgentSwap{shard: s, key: key, expected: expected, request: request, value: value, first: first, tries: 1, done: done}
 	u.mu.Lock()
 	u.timer = time.AfterFunc(longSilence, u.look)
 	u.mu.Unlock()
