@@ -55,6 +55,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [the-bytes-of-watches](the-bytes-of-watches.md): Which replica feeds a router decides whose link fills.
 - [values-that-a-router-holds](values-that-a-router-holds.md): Feeds and gets leave out what the router has, and a replica works on a change once.
 - [a-watcher-that-begins-behind](a-watcher-that-begins-behind.md): History waits for a watcher that is catching up, or else the feed leaves its range out.
+- [catching-up-after-a-long-list](catching-up-after-a-long-list.md): Catch-up reads ahead with held values and edits, and a list's next page is read early.
+- [the-first-second-of-a-job](the-first-second-of-a-job.md): Values from before the dictionary, and reads that were thrown away, filled the links as a job began.
 - [what-delivery-costs](what-delivery-costs.md): Sending to watchers is at twice its floor, most of which is the cipher.
 - [room-for-narrow-watchers](room-for-narrow-watchers.md): Narrow watchers keep room on a full link.
 - [who-writes-a-watchers-socket](who-writes-a-watchers-socket.md): A watcher's socket is written with fewer wake-ups.
@@ -109,6 +111,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
 - [leaping-over-a-gap](leaping-over-a-gap.md): A follower that the quorum needs takes new entries first, and fetches what it missed afterwards.
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
+- [history-on-a-small-disk](history-on-a-small-disk.md): A tight disk keeps the history that it can afford, and says why it cuts the rest.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
 

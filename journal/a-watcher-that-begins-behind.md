@@ -18,4 +18,4 @@ and the feed kept the links full with changes that nobody read. Every apiserver 
 
 **The target is still missed.** In one more run the clients' machines were 80 to 90% busy, with up to 44% of their time withheld. The one with none withheld was 1.8 s late, and the rest 18 s or more.
 On one of those the feed was on time, and catch-up brought only about 30 MB/s. That run still paced catch-up as a list. Pacing it as a feed came afterwards, and **has not been measured**.
-Catch-up also reads its next megabyte only once the watcher has taken the last, unless the shard is striped. That is the next thing to change.
+Catch-up also reads its next megabyte only once the watcher has taken the last, unless the shard is striped. [That was changed next](catching-up-after-a-long-list.md).

@@ -13,7 +13,7 @@ import (
 const (
 	// A tail that has answered goes on reading for this long, for a request that continues it.
 	tailRest    = time.Second
-	mostResting = 2 // resting tails of catch-up reads
+	mostResting = 6 // of catch-up reads: a hub has two rounds and four chases
 )
 
 // restingTails are those that have answered lately, oldest first.
