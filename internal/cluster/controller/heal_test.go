@@ -210,6 +210,24 @@ func TestHealingKeepsStripesOffTheMachinesOfLeases(t *testing.T) {
 	}
 }
 
+func TestHealingKeepsStripesApartFromTheSmallShardsOfASpaciousCluster(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(54, "[leases, nodes, {name: events, stripes: 13}]"))
+	w.run(healAfter)
+	for _, id := range []string{"events-s1-2", "nodes-1", "events-s2-2", "events-s3-1"} {
+		w.homeOf(id).kill()
+		w.run(healed)
+	}
+	w.expectWhole()
+	for _, r := range slices.Concat(w.file().Shard("nodes").Replicas, w.file().Default().Replicas) {
+		for _, p := range w.file().ProcessesAt(r.Machine.Host) {
+			if p.Shard != nil && p.Shard.Whole != nil {
+				t.Errorf("%s shares the memory of %s with %s", r.ID, r.Machine.Name, p.ID)
+			}
+		}
+	}
+}
+
 func TestHealingBurdensOneMemberOfAStripeAtMost(t *testing.T) {
 	w := newWorld(t, 1, fmt.Sprintln("heal_after:", healAfter)+layout(53, "[leases, {name: events, stripes: 15}]"))
 	w.run(healAfter)

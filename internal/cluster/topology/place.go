@@ -31,6 +31,7 @@ type tenancy struct {
 	leads             map[*Shard]int // those of them that are first
 	classes           map[Class]int
 	critical, heavy   bool // it has such replicas
+	light             bool // it has one of a shard that a spacious plan gives whole machines, and so their memory
 	needed            int  // see markNeeded
 	dead              bool
 	kept              bool // from stripes, if they can do without it
@@ -116,6 +117,7 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 		t.stripes[g.whole]++
 	}
 	t.critical, t.heavy = t.critical || g.isCritical(), t.heavy || g.isHeavy() && g.orders == 0
+	t.light = t.light || p.isLight(g)
 	t.kept = t.kept || g.replicas && g.whole == nil && (g.class == Critical || p.isSpacious())
 	if p.isRoomy() && g.orders >= stripesForOwnMachines {
 		t.replicas += p.evenShare // so that it counts as full
@@ -222,7 +224,7 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 		if g.whole == nil && p.isSpacious() {
 			smallness = -int(m.plannedMemory() >> 20)
 		}
-		return cost{siblingsOnMachine, siblingsInZone, t.intrusion(g), excess, rivals, stranger, t.replicas, smallness, t.needed, t.leads[g.whole], t.firsts}
+		return cost{siblingsOnMachine, siblingsInZone, p.intrusion(t, g), excess, rivals, stranger, t.replicas, smallness, t.needed, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }
@@ -232,9 +234,18 @@ func (g *group) isHeavy() bool {
 	return g.replicas && (g.class == Bulk || g.class == Normal && g.whole != nil)
 }
 
-// intrusion is 1 if a new member would end a separation of critical replicas from stripes and floods. That outweighs an even share, as it did in the plan.
-func (t *tenancy) intrusion(g *group) int {
-	if g.running && t.critical != t.heavy && (t.critical && g.isHeavy() || t.heavy && g.isCritical()) {
+func (p *placer) isLight(g *group) bool {
+	return p.isSpacious() && g.replicas && g.class == Normal && g.whole == nil && g.orders <= 1
+}
+
+// intrusion ranks a new member that would end a separation of critical or light replicas from stripes and floods. That outweighs an even share, as it did in the plan.
+func (p *placer) intrusion(t *tenancy, g *group) int {
+	ends := func(has, is bool) bool { return has != t.heavy && (has && g.isHeavy() || t.heavy && is) }
+	switch {
+	case !g.running:
+	case ends(t.critical, g.isCritical()):
+		return 2
+	case ends(t.light, p.isLight(g)):
 		return 1
 	}
 	return 0

@@ -72,7 +72,8 @@ func (sizes Sizes) CheckFit(c *topology.Cluster, machine *topology.Machine) erro
 }
 
 // CheckRoom refuses a change that adds a process to a machine, if a group there would then refuse writes. One that floods
-// may do so already, and must only be able to keep what it holds. A critical one must have room to double. used has each group's bytes.
+// may do so already, and must only be able to keep what it holds. A critical one must have room to double, and so must
+// any other that is there already but pods, since a newcomer may outweigh it tenfold. used has each group's bytes.
 func (sizes Sizes) CheckRoom(before, after *topology.Cluster, machine string, used map[string]int64) error {
 	beside := neighbours(after, after.Machine(machine))
 	if len(beside) <= len(neighbours(before, before.Machine(machine))) { // it comes from the same computer
@@ -83,7 +84,9 @@ func (sizes Sizes) CheckRoom(before, after *topology.Cluster, machine string, us
 			continue
 		}
 		budget, holds := sizes.Budget(after, p.Shard), used[p.Shard.Name]
-		tight := holds > budget || !p.Class.Policy().Floods && quota.NewBudget(budget, false).InReserve(holds) || p.Class.Policy().Protected && 2*holds > budget
+		resident := before.ReplicaOn(p.ID, p.Machine.Name) != nil
+		mustDouble := p.Class.Policy().Protected || resident && !p.Class.Policy().Floods && !p.Shard.HoldsStandard("pods")
+		tight := holds > budget || !p.Class.Policy().Floods && quota.NewBudget(budget, false).InReserve(holds) || mustDouble && 2*holds > budget
 		if tight && budget < sizes.Budget(before, before.Shard(p.Shard.Name)) {
 			return fmt.Errorf("%s holds %s, and %s would leave it a budget of %s", p.Shard.Name, humanize.IBytes(uint64(holds)), machine, humanize.IBytes(uint64(budget)))
 		}

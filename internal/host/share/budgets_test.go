@@ -82,3 +82,21 @@ func TestADiskMustHaveRoomForWhatIsStillToCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerLeavesTheNodesRoomToDouble(t *testing.T) {
+	before, err := topology.Parse([]byte("shards: [{name: nodes, replicas: 1}, {name: events, replicas: 1}]\nmachines: [a, b, c]\nplacement: {nodes-1: b, events-1: a}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	sizes := Sizes{"": {8 << 30, 1 << 40}}
+	after, err := before.Relocated("events-1", topology.Pins{"events-1": "b"}, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for percent, fits := range map[int64]bool{45: true, 55: false} {
+		used := map[string]int64{"nodes": sizes.Budget(after, after.Shard("nodes")) * percent / 100}
+		if err := sizes.CheckRoom(before, after, "b", used); (err == nil) != fits {
+			t.Errorf("at %d%% of the new budget: %v", percent, err)
+		}
+	}
+}
