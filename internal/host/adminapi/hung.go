@@ -3,7 +3,8 @@ package adminapi
 import (
 	"context"
 	"errors"
-	"iter"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,35 +45,52 @@ type supervisorsAnswer struct {
 	err error
 }
 
-// askSupervisors yields each machine's answer as it comes. Once informed, it ends without those that have hung before.
-// Every question runs its whole time, so one that was only slow is waited for again.
-func (c *Client) askSupervisors(ctx context.Context, machines []*topology.Machine, informed func() bool) iter.Seq[supervisorsAnswer] {
-	return func(yield func(supervisorsAnswer) bool) {
-		answers, awaited := make(chan supervisorsAnswer, len(machines)), map[string]bool{}
-		for _, m := range machines {
-			if !c.hung.has(m.AdminAddress) {
-				awaited[m.AdminAddress] = true
-			}
-			go func() { answers <- c.askSupervisor(context.WithoutCancel(ctx), m.AdminAddress) }()
+// An inquiry is one survey's questions. Each runs its whole time, so a supervisor that was only slow is waited for again.
+type inquiry struct {
+	*Client
+	answers chan supervisorsAnswer
+	over    chan struct{}
+	asked   map[string]bool
+	open    map[string]bool // by address, whether it has hung before
+}
+
+// ask returns how many of some machines it had not asked yet.
+func (q *inquiry) ask(ctx context.Context, machines ...*topology.Machine) (more int) {
+	for _, m := range machines {
+		if q.asked[m.AdminAddress] {
+			continue
 		}
-		var enough <-chan time.Time
-		for range machines {
-			if len(awaited) == 0 && informed() {
-				enough = time.After(hungGrace)
-			}
+		q.asked[m.AdminAddress], q.open[m.AdminAddress] = true, q.hung.has(m.AdminAddress)
+		more++
+		go func() {
 			select {
-			case a := <-answers:
-				if delete(awaited, a.Address); !yield(a) {
-					return
-				}
-			case <-enough:
-				return
-			case <-ctx.Done():
-				yield(supervisorsAnswer{err: ctx.Err()})
-				return
+			case q.answers <- q.askSupervisor(context.WithoutCancel(ctx), m.AdminAddress):
+			case <-q.over:
 			}
-		}
+		}()
 	}
+	return more
+}
+
+// next returns an answer, until none is worth waiting for. A survey that is informed does without those that have hung before.
+func (q *inquiry) next(ctx context.Context, informed bool) (a supervisorsAnswer, ok bool) {
+	if len(q.open) == 0 {
+		return a, false
+	}
+	var enough <-chan time.Time
+	if informed && !slices.Contains(slices.Collect(maps.Values(q.open)), false) {
+		enough = time.After(hungGrace)
+	}
+	select {
+	case a = <-q.answers:
+		delete(q.open, a.Address)
+		return a, true
+	case <-enough:
+	case <-ctx.Done():
+		a.err = ctx.Err()
+	}
+	clear(q.open)
+	return a, a.err != nil
 }
 
 func (c *Client) askSupervisor(ctx context.Context, address string) supervisorsAnswer {

@@ -85,11 +85,11 @@ func (a *answers) put(address string, answer Answer) {
 // AskAll returns each target's answer by its address. It takes one that is slow for down.
 func (c *Client) AskAll(ctx context.Context, q Question, targets []Target) map[string]Answer {
 	got := answers{all: map[string]Answer{}}
-	ask := func(t Target) { got.Go(func() { got.put(t.Address, c.askOne(ctx, q, t)) }) }
+	ask := func(by *Client, t Target) { got.Go(func() { got.put(t.Address, by.askOne(ctx, q, t)) }) }
 	var relayed []Target
 	for _, t := range targets {
 		if len(targets) <= mostAskedDirectly || c.silent[t.Machine] {
-			ask(t)
+			ask(c, t)
 		} else {
 			relayed = append(relayed, t)
 		}
@@ -104,7 +104,7 @@ func (c *Client) AskAll(ctx context.Context, q Question, targets []Target) map[s
 				if answer, asked := heard[t.Address]; asked {
 					got.put(t.Address, answer)
 				} else {
-					ask(t)
+					ask(c.Within(c.downAfter-c.downAfter/relayPatience), t)
 				}
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -136,22 +137,30 @@ func (c *Client) Describe(ctx context.Context) Status {
 	surveying, cancel := context.WithTimeout(ctx, c.downAfter+c.downAfter/4)
 	defer cancel()
 	var s survey
-	var informed *Client
+	var partial atomic.Pointer[survey]
+	answered, hear := context.WithTimeout(ctx, surveyLead)
 	surveyed := make(chan struct{})
 	go func() {
 		defer close(surveyed)
-		s = c.survey(surveying)
-		informed = c.informedBy(s)
+		defer hear()
+		s = c.surveyAloud(surveying, func(soFar survey) { partial.Store(&soFar); hear() })
 	}()
-	first := c
+	// Any machine's copy has healing's moves, which the caller's file lacks. So the processes and a dead supervisor are waited for side by side.
+	if len(c.Cluster.Machines) > mostAsked { // whose answers are large
+		<-answered.Done()
+	}
 	select {
 	case <-surveyed:
-		first = informed
 	case <-time.After(surveyLead):
 	}
-	status, stores := first.describeProcesses(ctx)
-	if <-surveyed; !sameProcesses(informed.Cluster, first.Cluster) {
-		status, stores = informed.describeProcesses(ctx)
+	early := cmp.Or(partial.Load(), &survey{})
+	informed := c.informedBy(*early)
+	status, stores := informed.describeProcesses(ctx)
+	if <-surveyed; s.best().FileHash != early.best().FileHash || s.best().Leads != early.best().Leads || s.best().IsOld() {
+		first := informed
+		if informed = c.informedBy(s); !sameProcesses(informed.Cluster, first.Cluster) {
+			status, stores = informed.describeProcesses(ctx)
+		}
 	}
 	status.Catalog = s.describe(c.Cluster, informed.Cluster, stores)
 	return status

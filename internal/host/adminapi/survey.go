@@ -18,21 +18,25 @@ type survey struct {
 }
 
 // survey asks the machines with replicas, and goes on to the others, and to those that only the catalog names, until it finds the leader.
-func (c *Client) survey(ctx context.Context) (s survey) {
-	asked := map[string]bool{}
+func (c *Client) survey(ctx context.Context) survey { return c.surveyAloud(ctx, func(survey) {}) }
+
+// surveyAloud also tells what it has after each answer.
+func (c *Client) surveyAloud(ctx context.Context, soFar func(survey)) (s survey) {
+	q := inquiry{c, make(chan supervisorsAnswer), make(chan struct{}), map[string]bool{}, map[string]bool{}}
+	defer close(q.over)
 	ask := func(machines []*topology.Machine) {
-		machines = slices.DeleteFunc(slices.Clone(machines), func(m *topology.Machine) bool { return asked[m.AdminAddress] })
-		for _, m := range machines {
-			asked[m.AdminAddress] = true
-		}
-		for a := range c.askSupervisors(ctx, machines, s.isInformed) {
+		half := q.ask(ctx, machines...) / 2
+		for a, ok := q.next(ctx, s.isInformed()); ok; a, ok = q.next(ctx, s.isInformed()) {
 			if a.err == nil {
 				s.answers = append(s.answers, a.Supervisor)
+				soFar(s)
 			} else if !errors.Is(s.failure, errOtherCluster) {
 				s.failure = a.err
 			}
-			if s.best().Leads && 2*s.followers() > len(machines) {
+			if best := s.best(); best.Leads && s.followers() > half {
 				return // a restore has not left it behind, so a machine that hangs need hold nothing up
+			} else if !best.Leads && a.err == nil && a.LeaderAddress != "" && a.State.Lineage == best.State.Lineage {
+				half += q.ask(ctx, &topology.Machine{AdminAddress: a.LeaderAddress})
 			}
 		}
 	}
@@ -43,11 +47,6 @@ func (c *Client) survey(ctx context.Context) (s survey) {
 		if file, err := c.Cluster.ParseLater([]byte(best.State.File)); err == nil {
 			seats := best.State.Seats()
 			ask(slices.DeleteFunc(slices.Clone(file.Machines), func(m *topology.Machine) bool { return !slices.Contains(seats, m.Name) }))
-		}
-	}
-	for _, a := range s.answers {
-		if best := s.best(); !best.Leads && a.LeaderAddress != "" && a.State.Lineage == best.State.Lineage {
-			ask([]*topology.Machine{{AdminAddress: a.LeaderAddress}})
 		}
 	}
 	return s
@@ -66,7 +65,7 @@ func (s survey) best() Supervisor {
 }
 
 // isInformed reports whether it has a copy of the catalog, and has heard any leader that an answer names. That may only be slow.
-func (s *survey) isInformed() bool {
+func (s survey) isInformed() bool {
 	return s.best().Leads || s.best().State.Revision > 0 && !slices.ContainsFunc(s.answers, func(a Supervisor) bool { return a.Leader != "" })
 }
 
