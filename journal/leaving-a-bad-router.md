@@ -74,3 +74,32 @@ The lease p99 was 33, 29 and 117 ms, so the last run broke the promise of 100 ms
 
 **What it costs.** A client that knows only the cut-off router now waits, even for a stripe that this router still reaches. Two fault tests aimed such a client at a misled router on purpose.
 They now hide the routers from each other, which keeps their traps as sharp as they were.
+
+## The calls that it had taken
+
+Under a real apiserver [the slowest renewal took 4 s](renewals-through-four-faults.md), and we first read that as clients leaving late. They had left after 1.6 s.
+But the calls that the router already had went on waiting for a majority: 1 s until the leader counted as silent, and 3 s more. A kubelet repeats a renewal only once it has failed.
+Our test had timed when the last failed put was *sent*, so it could not see this.
+
+Now a router ends that wait once every door to the group is shut. A write that was sent is still held until it can no longer be appended.
+
+| The last put failed after | Before | Now |
+|---|---|---|
+| A cut both ways | 3.2 to 4.0 s, under the apiserver | 1.5 to 1.7 s, in four runs |
+| A cut towards the replicas, with their beacons still arriving | 3.6 s, in one run | 2.0 to 2.1 s, in three |
+
+The second row needed more, since the router still heard a leader. Our first idea was to pass over every replica that has not heard the router for a second, for as long as the door is shut.
+But an idle link pings only once a second. Among many stripes one would always look deaf, and the door might never open. So the router hangs up on such replicas once, as the door shuts.
+
+The cost: a cut that heals after 2 to 4 s now fails calls that would have been late.
+
+## Routers that left for one busy stripe
+
+On 92 separate machines, the one-core machines of some event stripes were full. Their leaders were late for some routers and not for others. Six routers at once closed their unified ports, and a minute later twelve did, along with ten event routers.
+They opened again after 0.3 to 0.9 s. The unified port's clients also renew Leases and watch pods, so a flood of events had reached both.
+
+| Option | Verdict |
+|---|---|
+| Never leave for a bulk shard | A router that is cut from one for good would fail a share of its calls for good |
+| Let every verdict stand longer | Renewals would wait longer at a router that is really cut off. And among a hundred stripes, a different one can be late at every look |
+| **A stripe or a bulk shard is a reason only once that same group has been out of reach for 5 s** | Chosen. A router that reaches nothing of its port, or lacks any other group, leaves as soon as before |

@@ -93,16 +93,20 @@ func (d *Doorman) Register(metrics prometheus.Registerer) {
 func (d *Doorman) Run(ctx context.Context) {
 	surveyor := newSurveyor(d.options.Self, d.options.Trust)
 	defer surveyor.close()
+	absent := absences{}
 	for wait := lookEvery; pause.For(ctx, wait); {
 		var found survey
+		var file *topology.Cluster
 		began, unreached := time.Now(), d.options.Unreached()
 		if wait = lookEvery; len(unreached) > 0 {
-			found = surveyor.survey(ctx, d.options.Latest())
+			file = d.options.Latest()
+			found = surveyor.survey(ctx, file)
 			unreached, wait = d.options.Unreached(), surveyTime-time.Since(began)
 		}
-		why := ""
+		why, passing := "", absent.passing(file, unreached, time.Now())
 		for _, p := range d.ports {
 			v := found.view(p, unreached)
+			v.passing = passing
 			for _, door := range []*door{&p.near, &p.far} {
 				if door.hear(v.whyLeave(door == &p.near), began, time.Now()); len(v.unreached) == 0 {
 					door.latch = latch{}

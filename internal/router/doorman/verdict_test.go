@@ -120,3 +120,33 @@ func TestAGroupIsDesertedOnlyWhileNoOpenDoorLeadsToIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStripeOrABulkShardMovesAPortsOtherCallsOnlyIfItStaysAway(t *testing.T) {
+	cluster, err := topology.Parse([]byte("{id: test, shards: [leases, {name: pods, stripes: 2}, events]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	absent, now := absences{}, time.Unix(1, 0)
+	for i, step := range []struct {
+		lacks  string
+		groups int
+		leaves bool
+	}{
+		{"leases", 5, true},
+		{"pods", 5, true},
+		{"events", 1, true},
+		{"pods-s0", 5, false},
+		{"pods-s0", 5, false},
+		{"pods-s1", 5, false},
+		{"pods-s0", 5, false},
+		{"events", 5, false},
+		{"events", 5, false},
+		{"events", 5, true},
+	} {
+		v := view{groups: step.groups, unreached: []string{step.lacks}, others: []report{{answered: true}}}
+		v.passing, now = absent.passing(cluster, v.unreached, now), now.Add(minorLastsFor/2)
+		if why := v.whyLeave(false); (why != "") != step.leaves {
+			t.Errorf("in step %d the verdict is %q", i, why)
+		}
+	}
+}
