@@ -30,6 +30,7 @@ The store had 16 cores of a quiet machine, and the client 8. Each cell has all t
 
 The replicas' dear runs now are those in which one of them makes the edits, which later routers share. The first run of each build also overlapped the end of the fill.
 On four busy cores we took the lists' changes apart. The drill's alone went from 25,000 to 41,000 a second, and early pages then gave 38,000 and 49,000. In pages of 500 that was 26,000, 32,000, and then 46,000 and 44,000.
+There, six watchers that began the same replay 1.5 s apart got about 3,000 changes a second each before, since they took each other's tails, and now get 14,000 to 17,000.
 
 ## What was not kept
 
