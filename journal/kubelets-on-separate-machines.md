@@ -91,3 +91,11 @@ I had spent my guesses on our own code, and one line of the controller's log wou
 
 The tunnels were not the p99's cause either. At 35 to 55% of a core they gave a worse tail, since more machines include more bad ones: hosts withheld up to 60% from single machines.
 In the second run the 24 parts' own p99s ranged from 75 to 1,012 ms. The gateway whose metrics I kept had answered 99.3% of its Lease calls within 100 ms.
+
+## With the cure, at 528a7eb5
+
+[The store now serves watches of Leases](a-storm-of-registrations.md), and the controller manager ran as it comes. One run had twelve gateways and twelve machines of nodes again.
+All 60,000 registered in about 36 s. **None was marked,** no watch was ended, and the controller listed once. Its apiserver took 1.7 cores, where the livelock had taken 5.
+
+The flood stored 143,500 Events a second and every renewal, at a p99 of **164 ms,** which still breaks the promise. Eleven parts saw 112 to 125 ms. The twelfth saw 489, and its host withheld 44%.
+Hosts also withheld 29 and 39% from two gateways, and 17% from the lease leader. I did not run it again in the hope of better machines.
