@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// Handshakes that have waited this long to begin get every other place, so that a steady stream of newer ones cannot starve them.
-const overdueAfter = 2 * time.Second
+// Handshakes that have waited this long to begin get one place in so many, so that a steady stream of newer ones cannot starve them.
+const overdueAfter, overdueEvery = 2 * time.Second, 8
 
 // places let only so many handshakes compute at once. So the nodes of a gateway that has gone connect as fast as those
 // cores allow, and leave the others to the nodes that are connected.
@@ -19,7 +19,7 @@ type places struct {
 	mu           sync.Mutex
 	free         int
 	begun, fresh list.List // of *greeting, the next first
-	oldestsTurn  bool
+	turns        int       // that fresh ones have had
 }
 
 // A greeting is one handshake. It has a place while it computes, and none while it waits for its peer.
@@ -68,8 +68,8 @@ func (g *greeting) leave() {
 	g.placed = false
 	queue, first := &p.begun, p.begun.Front()
 	if oldest := p.fresh.Back(); first == nil && oldest != nil {
-		queue, first, p.oldestsTurn = &p.fresh, p.fresh.Front(), !p.oldestsTurn
-		if p.oldestsTurn && time.Since(oldest.Value.(*greeting).since) >= overdueAfter {
+		queue, first, p.turns = &p.fresh, p.fresh.Front(), p.turns+1
+		if p.turns%overdueEvery == 1 && time.Since(oldest.Value.(*greeting).since) >= overdueAfter {
 			first = oldest
 		}
 	}
