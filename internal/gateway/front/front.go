@@ -68,7 +68,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Options: o, Loops: loops, listener: listener, places: places{free: half}, secured: newHandoff(listener.Addr())}
+	s := &Server{Options: o, Loops: loops, listener: listener, places: places{free: max(half, runtime.GOMAXPROCS(0)*3/4)}, secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
