@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -106,6 +107,8 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.groups = map[string]*shardclient.Client{}
 	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store, OwnBytes: r.historyBytes / 4}
+	place := slices.Index(r.cluster.RoutersOf(of), r.self)
+	options.Seat = 1 + place + place/2 // an apiserver has a pair, and may favour the first
 	s.client = stripes.Connect(options, func(o shardclient.Options) *shardclient.Client {
 		o.Log = r.log.With("shard", o.Shard.Name)
 		group := shardclient.New(o)

@@ -89,3 +89,10 @@ func countStripesPerMachine(stripes []*Shard) {
 		stripe.StripesPerMachine = max(1, float64(len(stripes)*replicas)/float64(max(len(machines), replicas)))
 	}
 }
+
+// RoutersOf returns the routers that serve a shard.
+func (c *Cluster) RoutersOf(s *Shard) []*Router {
+	return slices.DeleteFunc(slices.Clone(c.Routers), func(r *Router) bool {
+		return !slices.ContainsFunc(r.Ports, func(p Port) bool { return p.Serves(s) })
+	})
+}

@@ -43,6 +43,8 @@ type Options struct {
 	Keyless bool
 	// Tenure is nil unless the Client is a router's.
 	Tenure Tenure
+	// Seat, unless it is 0, numbers a router among those of the shard, so that they spread evenly over followers.
+	Seat int
 	// Docket is shared by the Clients that write to the groups of one striped shard. A Client of the ordering group alone makes its own.
 	Docket *session.Docket
 	// Reports says that the Client only carries a stripe's reports to its ordering group. No read need settle those.

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -34,7 +35,7 @@ type focus struct {
 }
 
 func newFocus(o Options) focus {
-	return focus{wanted: o.Reports || o.Shard.Wide(), helped: o.Shard.Wide() && !o.Shard.LeadersOnly(), seat: rand.N(1 << 16)}
+	return focus{wanted: o.Reports || o.Shard.Wide(), helped: o.Shard.Wide() && !o.Shard.LeadersOnly(), seat: cmp.Or(o.Seat, rand.N(1<<16)) + o.Shard.Stripe}
 }
 
 // chooseHelper returns the one follower to use, or none.
@@ -44,7 +45,7 @@ func (f *focus) chooseHelper(r *routes, now time.Duration) []*replica {
 		f.helper = nil
 		return nil
 	}
-	if !slices.Contains(fit, f.helper) {
+	if f.on == nil || !slices.Contains(fit, f.helper) { // or every router would keep the follower that was ready first
 		f.helper = fit[f.seat%len(fit)]
 	}
 	return []*replica{f.helper}

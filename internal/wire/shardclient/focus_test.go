@@ -53,5 +53,5 @@ func TestAHelperIsOneFollowerInTheLeadersTerm(t *testing.T) {
 	helps(nil, stale)
 	helps(b, stale, a, b)
 	helps(a, a)
-	helps(a, a, b)
+	helps(b, a, b) // or all routers would stay with the one that was ready first
 }
