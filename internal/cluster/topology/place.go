@@ -31,7 +31,7 @@ type tenancy struct {
 	leads             map[*Shard]int // those of them that are first
 	classes           map[Class]int
 	critical, heavy   bool // it has such replicas
-	light             bool // it has one of a shard that a spacious plan gives whole machines, and so their memory
+	light             bool // it has one of a shard that a spacious plan gives whole machines, and so their memory, or it leads an ordering group
 	needed            int  // see markNeeded
 	dead              bool
 	kept              bool // from stripes, if they can do without it
@@ -117,7 +117,7 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 		t.stripes[g.whole]++
 	}
 	t.critical, t.heavy = t.critical || g.isCritical(), t.heavy || g.isHeavy() && g.orders == 0
-	t.light = t.light || p.isLight(g)
+	t.light = t.light || p.isLight(g) || p.isSpacious() && g.orders > 1 && index == 0
 	t.kept = t.kept || g.replicas && g.whole == nil && (g.class == Critical || p.isSpacious())
 	if p.isRoomy() && g.orders >= stripesForOwnMachines {
 		t.replicas += p.evenShare // so that it counts as full
