@@ -89,9 +89,42 @@ One run each, on four busy cores. The first two rows had 2,400 nodes, and the ot
 
 A renewal that falls due dials anew, so the newest are the renewals. Those that fell due in the storm's first moment are buried, and they are the tail.
 Dropping is in the commit "Drop handshakes that have waited a second". We took it out, since it would fail the first write of any client that connects together with thousands of others, and still misses the promise.
-For a like reason, handshakes that have waited 2 s now get every other place. Of these runs, only forwarding's with kills had that.
+For a like reason, handshakes that have waited 2 s then got every other place. Of these runs, only forwarding's with kills had that.
 
 At full size the spare connections passed the limit on open files, and the gateway closed the newcomers: 8 renewals failed all five tries. It now drops the oldest waiting handshake instead, and none failed in the four runs above.
+
+## Passing a silent router or apiserver
+
+Counting the answers that a server owes was too slow a sign: a frozen one went on getting requests whenever the other owed as many. The gateway now also keeps how long each has given no answer.
+A renewal avoids a router that has been silent for 20 ms, and an apiserver after 10.
+
+We had ruled out sending a write twice. But a direct renewal is a swap on one revision, so two tries cannot both be applied. After 30 ms of silence it also goes through a router that is not silent.
+If that try finds the key changed, and holding the very bytes that it would write, the first was applied. While all routers are silent nothing is sent again, so a slow shard gets no more load.
+Forwarded renewals are still sent once, since an apiserver's webhooks and audit log would see both.
+
+These had 750 nodes that renewed every second, on seven busy cores, with the data in memory. The two changes for routers were not measured apart.
+
+| | Runs | The worst second's p99 | The slowest | Updates that failed |
+|---|--:|--:|--:|--:|
+| A lease router freezes, before | 1 | 234 ms | 1.2 s | 7 |
+| **After** | 2 | 17; 11 ms | 110; 36 ms | 0 |
+| One of two apiservers freezes, forwarding, before | 1 | 3.2 s | 3.7 s | 12 |
+| **After** | 1 | 2.8 s | 3.8 s | 6 |
+
+## The storm again
+
+At 15,000 nodes, handshakes were 57% of the surviving gateway's profile, and no connection overflowed the listener's queue. The nodes' own cores were full too, and they sent 344 ms late.
+Two runs each, in which one of two gateways was killed under 4,000 nodes. The gateways had two busy cores.
+
+| | Lease p99 | Slowest |
+|---|--:|--:|
+| Overdue handshakes get every other place | 2.3; 2.8 s | 5.9; 5.2 s |
+| **They get one in eight,** since most are a node's spare dials | 1.4; 1.2 s | 6.5; 4.6 s |
+| That, with both cores for handshakes in place of one | 1.1; 1.1 s | 2.6; 2.2 s |
+| The second row, without ML-KEM | 0.8; 1.0 s | 2.1; 3.6 s |
+
+With all cores the loops lagged, and Events stayed below their rate for the rest of the flood. Handshakes now get three quarters, which is still one core of two, so no row shows that.
+We kept ML-KEM: an apiserver offers it, and the gateway should not weaken a connection. Putting an address's spare dials last was not built, since many load balancers hide the address.
 
 ## What is not solved
 
