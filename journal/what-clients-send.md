@@ -14,7 +14,7 @@ Direct writes had been tried only with our own drill and client-go's recorders. 
 | A timeout under 7 s, `fieldManager`, `fieldValidation`, or a space in `Accept` | Ordinary settings of client-go | Direct. A short timeout is kept, with a 504 |
 
 A core Event with `eventTime`, a patch or an apply of a Lease, and any write by a user that is no node are still forwarded.
-The new shapes were compared with kube-apiserver 1.34.3 and 1.37.4.
+The new shapes were compared with kube-apiserver 1.34.3 and 1.37.4. Later `TestDirect` and `TestDirectFollowsTheAPIServers` also passed on 1.31.4, 1.32.3, 1.33.4, 1.35.12 and 1.36.8, and again on 1.37.4, once each.
 
 ## Tokens
 
