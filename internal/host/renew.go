@@ -61,10 +61,7 @@ func (l *Local) adopt() {
 // An edit of the machine's certificates or address is for its processes too, so that takes a restart of the service.
 func (l *Local) isRenewable(s *site) bool {
 	installed, err := os.Stat(s.Executable)
-	if l.argv == nil || err != nil || sameFile(installed, l.program) {
-		return false
-	}
-	if next, err := build.Of(s.Executable); err != nil || next.Protocol < version.First {
+	if l.argv == nil || err != nil || sameFile(installed, l.program) || !l.takesBequests(s.Executable, installed) {
 		return false
 	}
 	own, err := topology.LoadUsed(l.config)
@@ -75,6 +72,21 @@ func (l *Local) isRenewable(s *site) bool {
 	self := own.Machine(name) // the file of a machine that has joined need not list it
 	return reflect.DeepEqual(own.TLSOf(name), l.own.TLSOf(name)) && checkCertificate(own.TLSOf(name)) == nil &&
 		(self == nil || self.AdminAddress == l.address || own.Generation < s.cluster.Generation)
+}
+
+// takesBequests runs a program to ask. A busy machine may not start it in time, so it asks again, and remembers a yes.
+func (l *Local) takesBequests(program string, installed os.FileInfo) bool {
+	const tries = 3
+	if known := l.successor.Load(); known != nil && sameFile(*known, installed) {
+		return true
+	}
+	for range tries {
+		if next, err := build.Of(program); err == nil && next.Protocol >= version.First {
+			l.successor.Store(&installed)
+			return true
+		}
+	}
+	return false
 }
 
 // renew returns only if it fails. The caller holds the lock.
