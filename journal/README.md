@@ -163,6 +163,9 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [the-catalog](the-catalog.md): Supervisors agree on one value by Paxos, and a pure controller carries out changes.
 - [the-catalog-at-size](the-catalog-at-size.md): Files travel as patches, supervisors relay commands' questions, and restarts go in waves.
 - [healing](healing.md): The controller replaces what has failed, on the word of two witnesses, and gives it back to a machine that returns.
+- [a-snapshot-just-in-time](a-snapshot-just-in-time.md): A replica saves a snapshot before it restarts or sends one, since a flood's log is slow to replay.
+- [an-upgrade-in-one-command](an-upgrade-in-one-command.md): Supervisors run their new program in their own place, and keep their processes.
+- [waiting-once-for-the-dead](waiting-once-for-the-dead.md): A command waits once for a machine that hangs, and `status` goes by the first copy of the file.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.
 - [members-that-are-never-reused](members-that-are-never-reused.md): A move adds a new member before it removes the old one.
 - [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.

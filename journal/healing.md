@@ -56,7 +56,7 @@ The same script ran once each with `--scale 1`, on 32 quiet cores that also had 
 | Three deaths in a flood of 60 s | 100% | **196 ms** | 90.1% | Whole 5.3, 6.9 and 38 s after `heal_after`. The last was the event leader, and ended only after the flood |
 | A rolling upgrade, with a flood of 120 s | 100% | 63 ms | 98.0% | It had not ended at the run's limit of 190 s. At a tenth of the load it took 92 s |
 
-No answer was wrong, and no node was declared dead. But the first run **breaks the promise** of 100 ms.
+No answer was wrong, and no node was declared dead. But the first run **breaks the promise** of 100 ms. [A later entry](a-snapshot-just-in-time.md) has the causes, and runs that keep it.
 
 We shortened the controller's pauses, and the beat of a small cluster, from which a silence counts. One more `copy` run showed no gain: 102 MB were rebuilt in 1.6 s and healed in 3.4 s, which is 2.1 times again.
 
@@ -66,6 +66,7 @@ We shortened the controller's pauses, and the beat of a small cluster, from whic
 |---|---|---|
 | Among 15, stripes went to the two lease machines of the zone, and the leases' budget fell from 3.2 to 1.0 GiB | An even number of replicas outweighed keeping classes apart | A new member ends no such separation if its zone has another machine. A critical shard must keep room to double |
 | Among 127 with no spare CPU, the flood stalled for 2 to 5 s as five replicas moved | Probably the choice of machines: two of one stripe, two of another, and a survivor of a third. We had no logs of the stores | Of equal machines, it takes one whose groups have no other member dead or burdened. Only the simulation has checked that |
+| Among 100, a stripe went beside a replica of `nodes`, whose budget fell from 3.2 GiB to 350 MiB. It held 251, and soon refused new Nodes | To the placer, a machine with one replica was as good as any other. The check of room asked only that the shard still fit | In a spacious cluster, stripes keep off the machines of unstriped shards and ordering leaders. Everywhere, a resident other than pods or a flood must keep room to double. To demand the size that `nodes:` plans for would have left small clusters unhealed while they held nothing |
 
 A target must also have free disk for 2.5 times what it has yet to copy. A machine of routers whose disk is full no longer counts as silent.
 
@@ -75,10 +76,11 @@ A target must also have free disk for 2.5 times what it has yet to copy. A machi
   A router now asks other machines for the file while its own supervisor does not keep that current. To send members in beacons would fail once the last member that a router knew had gone.
 - **That a router's way home was simple.** A hold on its machine made the controller forget the home. If the stand-in died, the router went home with new ports. `TestARouterGetsItsOwnPortsBack` showed both.
 - **That an attempt which finds no room is cheap.** Each builds the file several times, and was repeated in every round. It now rests for a tenth of `heal_after`.
+- **That one look shows a replica to be ailing.** Every follower is unhealthy for the moment of an election, and supervisors that started together look together. After a drain, `status` said for 5 s that replicas fail on two machines. We inferred that cause from the code. It now takes two looks.
 - **That operations could keep moves out.** A `restart` waits for a dead replica, so it would have kept that from being replaced for ever. Moves now run beside it.
 
 ## Left open
 
-- The lease p99 at the full load, and the 38 s above, have no known cause. A broken copy begins again from nothing.
+- A broken copy begins again from nothing.
 - Two machines of fewer than twenty that fail within half of `heal_after` pause healing until one is drained.
 - Machines are not rebalanced by load, and a slow one is not replaced.

@@ -36,7 +36,16 @@ The last row ran while each starting machine still asked the same 32 others. On 
 In the controller's simulation, 20 deaths among 1,000 machines with 1,800 replicas healed in 9 revisions, of which 5 changed the file. The decisions took 2.5 s of CPU.
 With 1,000 real supervisors, 20 deaths had not healed when the run's limit ended it, about 20 s after `heal_after`. One new file costs that computer some 8 s.
 
+## Where the voters sit
+
+The first five machines with replicas got the seats, and in a large plan those are exactly the lease shard's. Among 1,000 machines the leader sends 500 messages a second, and one heal of 21 replicas took it 1.2 s of CPU.
+Beyond 64 machines, seats now go to machines with no critical process, then no ordering group, then no leader or router. The gain was not measured.
+
+With `-machines 1000`, the controller's simulation kills 21 machines of one zone, the catalog's leader among them, and delays each answer by up to 2 s. Every group was whole 22 s after `heal_after`, at revision 8.
+
 ## What is left
+
+With 25 of a file's 1,000 machines running, an `apply` took 2.2 to 3.2 s on three cores. The command itself used 0.8 s of CPU, a good part of it to read and write YAML, and a supervisor at most 70 ms. So separate machines will not bring it under 1 s.
 
 Every process still parses the whole of each new file. At 1,000 machines that takes 35 ms, and about as much in the collector. A quarter is the YAML library's search for duplicate keys, which is quadratic.
 Separate machines do that side by side. To give each process only its part of the file would end it.
