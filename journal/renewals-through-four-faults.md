@@ -11,7 +11,8 @@ A client wrote 4,000 events a second to the store. All that shared four cores wi
 | Beside the apiserver | The lease leader's machine vanishes. It is back after 40 s, and a second later the new leader's vanishes. Then a stripe is out of reach for 22 s | 0 | 0 of 7,480 | 740, 388, 317 ms | 10 s, which is the interval |
 
 The controller kept its leadership, and the apiserver never listed Leases again. No list of events passed while the stripe was away, and one did within 1 s of its return.
-In the first row the slowest call took 4 s, where clients should leave a bad router within 2 s. Those were [calls that the cut-off router had taken](leaving-a-bad-router.md#the-calls-that-it-had-taken), and that is now fixed.
+In the first row the slowest call took 4 s, where clients should leave a bad router within 2 s. Those were [calls that the cut-off router had taken](leaving-a-bad-router.md#the-calls-that-it-had-taken). With that fixed, the slowest took 1.7, 1.1 and 1.6 s, on three cores.
+More calls failed, 113, 88 and 115 of about 3,600, and we did not find out why. A node's longest silence was 12 s, and none was marked.
 
 ## Three faults without a flood
 
