@@ -28,6 +28,7 @@ The leader was paused 0.2 s after it woke. No pod was written for 0.5 s, of whic
 
 At the first size, with 100,000 pods and 40 s of 2,300 updates a second, it was 0.6 s, in one run on 32 quiet cores. While the follower was paused, the updates' p99 was 32 ms,
 so [the 2.7 s of an earlier run](a-follower-that-was-away.md) was probably its three full cores. The watch stopped for 1 s in that time.
+Three more runs, of 2ece051f, gave 0.5, 0.5 and 0.6 s. With the follower paused, their p99 was 96, 18 and 16 ms, no update was refused, and the watch stopped for 0.8 to 1.0 s.
 
 `TestFailoverNeedsAFollowerThatMissedAFlood`, whose follower has a disk of 4 MiB/s, took 10 s to serve again after missing 32 MiB. After 80 MiB it now takes 0.5 to 1.3 s, in ten runs.
 
