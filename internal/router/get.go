@@ -21,6 +21,7 @@ import (
 type get struct {
 	claim  claim
 	call   *rpc.Call
+	place  admission.Place
 	header [headerBytes]byte
 	parts  [2][]byte
 }
@@ -38,6 +39,9 @@ type bars interface {
 	Bars(admission.Ticket) (retryAfter time.Duration, barred bool)
 	WouldBar(admission.Ticket) bool
 	CountBarred(t admission.Ticket, requests int)
+	CountShedGet(admission.Ticket)
+	Enter(admission.Ticket) admission.Place
+	Window() int
 }
 
 // serializable is a source whose reads may be stale.
@@ -56,7 +60,9 @@ func (s *shard) newGetWays(source gets.Source, groups []*topology.Shard) (ways [
 	}
 	turns = max(turns/len(groups), min(turns/mostTurnShares, leastBatchedGets))
 	for _, group := range groups {
-		ways = append(ways, getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]})
+		way := getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]}
+		way.linearizable.KeepWithin(way.group.Window)
+		ways = append(ways, way)
 	}
 	return ways
 }
@@ -91,7 +97,9 @@ func startGet(call *rpc.Call, c claim) {
 		return
 	}
 	g := getPool.Get()
-	g.claim, g.call = c, call
+	if g.claim, g.call = c, call; !c.prompt {
+		g.place = way.group.Enter(c.ticket)
+	}
 	batcher.Submit(c.ticket, g)
 }
 
@@ -123,6 +131,9 @@ func (g *get) Found(revision int64, response []byte) {
 
 // Failed answers the client, unless the key is to be read by itself.
 func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
+	if code == shardapi.Refused && !g.claim.prompt {
+		g.claim.shard.getWayOf(g.claim.key).group.CountShedGet(g.claim.ticket)
+	}
 	if large := code == shardapi.ResponseTooLarge; large || code == shardapi.Underpriced || code == shardapi.Restriped {
 		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}, large: large}).serveOnePage(g.call)
 	} else {
@@ -132,6 +143,7 @@ func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
 }
 
 func (g *get) recycle() {
+	g.place.Leave()
 	g.call, g.claim.key, g.parts[1] = nil, nil, nil
 	getPool.Put(g)
 }

@@ -18,19 +18,27 @@ type bar struct {
 	asked    atomic.Int64 // the cost that it has refused since the level last looked
 	pace     pace
 	thinning thinning
+	windowed windowed
 }
 
-// bars finds the bar of a flow that was lately refused. Of two that share a slot, it finds the later.
+// bars finds the bar of a flow that has lately flooded. Of two that share a slot, it finds the later.
 type bars struct {
 	slots atomic.Pointer[[barSlots]atomic.Pointer[bar]] // nil while there are none
 }
 
 func (s *bars) set(b *bar, until time.Duration) {
+	b.until.Store(int64(until))
+	s.show(b)
+}
+
+// show lets a bar be found.
+func (s *bars) show(b *bar) {
 	if s.slots.Load() == nil {
 		s.slots.Store(new([barSlots]atomic.Pointer[bar]))
 	}
-	b.until.Store(int64(until))
-	s.slots.Load()[b.flow%barSlots].Store(b)
+	if slot := &s.slots.Load()[b.flow%barSlots]; slot.Load() != b {
+		slot.Store(b)
+	}
 }
 
 // lift ends all bars, and lets go of their flows.
@@ -52,7 +60,7 @@ func (s *bars) refuse(now time.Duration, t Ticket, paced bool) bool {
 	switch {
 	case b == nil:
 		return false
-	case paced && (b.thinning.refuses(now, t) || b.pace.refuses(now, t.Step)) || int64(now) < b.until.Load():
+	case paced && (b.windowed.refuses(now, t.Step) || b.thinning.refuses(now, t) || b.pace.refuses(now, t.Step)) || int64(now) < b.until.Load():
 		b.count(now, t, 1)
 		return true
 	default:
@@ -62,13 +70,15 @@ func (s *bars) refuse(now time.Duration, t Ticket, paced bool) bool {
 
 // stands reports whether a paced request would be refused.
 func (b *bar) stands(now time.Duration, t Ticket) bool {
-	return int64(now) < b.until.Load() || t.Step != Swap && (b.pace.tooSoon(now) || b.thinning.applies(now, t) && b.thinning.refused.Load() < thinnedTo-1)
+	return int64(now) < b.until.Load() || b.windowed.refuses(now, t.Step) ||
+		t.Step != Swap && (b.pace.tooSoon(now) || b.thinning.applies(now, t) && b.thinning.refused.Load() < thinnedTo-1)
 }
 
 // count takes refused requests.
 func (b *bar) count(now time.Duration, t Ticket, requests int) {
 	b.asked.Add(int64(t.Cost * requests))
 	b.pace.note(now, t.Step)
+	b.windowed.note(now, t)
 	if b.thinning.note(now, t); b.thinning.applies(now, t) {
 		b.thinning.refused.Add(uint32(requests))
 	}

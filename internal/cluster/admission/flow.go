@@ -25,6 +25,7 @@ type flow[T any] struct {
 	asked, served, weight float64
 	// Likewise, while it is paced: the gets and creates that passed, and the cost that came of them.
 	begun, offered float64
+	windowWeight   float64 // like weight, while it is held to the window
 	period         time.Duration
 }
 

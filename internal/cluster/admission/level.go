@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -66,19 +67,25 @@ type level[T any] struct {
 	overloadedUntil time.Duration
 	heldAt          time.Duration // when an item that had waited for heldWait was last served
 	bars            bars
-	spread          Hints // of the bars' ends
+	window          window
+	sizedAt         time.Duration // when the window last was
+	getShedAt       atomic.Int64  // a time.Duration
+	spread          Hints         // of the bars' ends
 
-	period                time.Duration // when the current one began
-	asked, served, weight float64       // the sums of the flows'
-	advanced              float64       // the clock's advance, which fades as those do
-	costBefore            int64         // at the start of the period
-	grownFor              int           // periods
+	period                    time.Duration // when the current one began
+	asked, served, weight     float64       // the sums of the flows'
+	windowWeight, servedItems float64       // likewise
+	advanced                  float64       // the clock's advance, which fades as those do
+	costBefore                int64         // at the start of the period
+	grownFor                  int           // periods
 
 	stats LevelStats
 }
 
-func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Duration) bool {
+func (l *level[T]) push(now time.Duration, t Ticket, item T, roundTrip time.Duration) bool {
+	floodQueue := floodQueueFor(roundTrip)
 	l.age(now)
+	l.heedRefusedGets()
 	f := l.flow(t.Flow)
 	cost := int64(t.Cost)
 	f.shares = t.shares()
@@ -103,8 +110,8 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		l.overload(now)
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
-	if greedy {
-		l.thin(now, f)
+	if greedy && l.impatient && now < l.overloadedUntil {
+		l.restrain(now, f, roundTrip)
 	}
 	part := float64(floodQueue) / float64(l.memory(now))
 	paced := excess > 1 && l.pace(now, f, cost, part)
@@ -126,6 +133,22 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	l.items++
 	l.cost += cost
 	return true
+}
+
+// heedRefusedGets takes the signs of overload that were noted without the lock.
+func (l *level[T]) heedRefusedGets() {
+	if at := time.Duration(max(l.getShedAt.Load(), l.window.fullAt.Load())); at > 0 {
+		l.overloadedUntil = max(l.overloadedUntil, at+overloadMemory)
+	}
+}
+
+// restrain keeps a greedy flow, which has just offered an item, from taking all of the router's CPU.
+func (l *level[T]) restrain(now time.Duration, f *flow[T], roundTrip time.Duration) {
+	if l.bars.show(&f.bar); f.bar.pace.makesGets(now) {
+		l.holdToWindow(now, f, roundTrip)
+	} else {
+		l.thin(now, f)
+	}
 }
 
 // isFull reports whether the level holds its part of the limits so many times.
@@ -176,6 +199,7 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 	if now-w.since >= heldWait {
 		l.heldAt = now
 	}
+	l.servedItems++
 	l.stats.Served++
 	l.stats.Waited += now - w.since
 	return w
@@ -250,6 +274,7 @@ func (l *level[T]) age(now time.Duration) {
 	l.period = now.Truncate(period)
 	kept := keptAfter(l.period - before)
 	l.asked, l.served, l.weight, l.advanced = kept*l.asked, kept*l.served, kept*l.weight, kept*l.advanced
+	l.windowWeight, l.servedItems = kept*l.windowWeight, kept*l.servedItems
 
 	if l.grownFor++; l.cost <= l.costBefore+l.costBefore/20 || float64(l.cost) < l.served/10 {
 		l.grownFor = 0
@@ -281,7 +306,7 @@ func (l *level[T]) fade(f *flow[T]) {
 	if f.period != l.period {
 		kept := keptAfter(l.period - f.period)
 		f.asked, f.served, f.weight, f.period = kept*f.asked, kept*f.served, kept*f.weight, l.period
-		f.begun, f.offered = kept*f.begun, kept*f.offered
+		f.begun, f.offered, f.windowWeight = kept*f.begun, kept*f.offered, kept*f.windowWeight
 	}
 }
 
@@ -293,7 +318,7 @@ func (l *level[T]) flow(id Flow) *flow[T] {
 		f = l.flows[id]
 	}
 	if f == nil {
-		f = &flow[T]{bar: bar{flow: id}, start: math.MinInt64, period: l.period}
+		f = &flow[T]{bar: bar{flow: id, windowed: windowed{window: &l.window}}, start: math.MinInt64, period: l.period}
 		l.flows[id] = f
 	}
 	l.ask(f, f.bar.asked.Swap(0))

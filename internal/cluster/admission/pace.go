@@ -34,6 +34,11 @@ func (p *pace) note(now time.Duration, step Step) {
 	}
 }
 
+func (p *pace) makesGets(now time.Duration) bool {
+	gotAt := time.Duration(p.gotAt.Load())
+	return gotAt > 0 && now-gotAt <= overloadMemory
+}
+
 func (p *pace) tooSoon(now time.Duration) bool {
 	return int64(now) < min(p.until.Load(), p.next.Load())
 }
@@ -60,7 +65,7 @@ func (p *pace) refuses(now time.Duration, step Step) bool {
 func (l *level[T]) pace(now time.Duration, f *flow[T], cost int64, part float64) bool {
 	p := &f.bar.pace
 	passed := p.passed.Swap(0)
-	if gotAt := time.Duration(p.gotAt.Load()); gotAt == 0 || now-gotAt > overloadMemory || now >= l.overloadedUntil {
+	if !p.makesGets(now) || now >= l.overloadedUntil {
 		return false
 	}
 	if f.begun, f.offered = f.begun+float64(passed), f.offered+float64(cost); now-l.heldAt > period {

@@ -51,7 +51,7 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
 	}
-	if !l.push(now, t, item, q.floodQueue()) {
+	if !l.push(now, t, item, q.RoundTrip) {
 		return q.RetryHint(), false
 	}
 	return 0, true
@@ -80,13 +80,21 @@ func (q *Queue[T]) CountBarred(now time.Duration, t Ticket, requests int) {
 	}
 }
 
+// CountShedGet takes a get that was refused for want of a turn. Its level is then overloaded too. It needs no lock.
+func (q *Queue[T]) CountShedGet(now time.Duration, t Ticket) {
+	if t.Step = Get; levelPolicies[t.Level].impatient {
+		stamp(&q.levels[t.Level].getShedAt, now)
+		q.CountBarred(now, t, 1)
+	}
+}
+
 // Overload marks a level as overloaded, for an owner that can tell a flood sooner than the queue does.
 func (q *Queue[T]) Overload(now time.Duration, l Level) { q.levels[l].overload(now) }
 
-// Swamped reports whether an overloaded level is asked for over twice the cost that it serves.
+// Swamped reports whether an overloaded level is asked for over twice the cost that it serves, and no window keeps its writes few.
 func (q *Queue[T]) Swamped(now time.Duration) bool {
 	for i := range q.levels {
-		if l := &q.levels[i]; now < l.overloadedUntil && l.asked > 2*l.served {
+		if l := &q.levels[i]; now < l.overloadedUntil && l.asked > 2*l.served && !l.window.binds(now) {
 			return true
 		}
 	}
@@ -96,8 +104,8 @@ func (q *Queue[T]) Swamped(now time.Duration) bool {
 // RetryHint returns a time after which to try a refused request again.
 func (q *Queue[T]) RetryHint() time.Duration { return q.hints.Retry() }
 
-// floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
-func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }
+// floodQueueFor is long enough that a flooding flow has items waiting whenever the shard makes room.
+func floodQueueFor(roundTrip time.Duration) time.Duration { return max(leastFloodQueue, roundTrip*3/2) }
 
 // Pop removes the item whose turn it is.
 func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, false) }
@@ -143,7 +151,7 @@ func (q *Queue[T]) Shed(now time.Duration, refuse func(item T, retryAfter time.D
 	}
 	q.shedAt = now
 	for i := range q.levels {
-		q.levels[i].shed(now, max(MaxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.RetryHint()) })
+		q.levels[i].shed(now, max(MaxWait, q.Grace), floodQueueFor(q.RoundTrip), func(item T) { refuse(item, q.RetryHint()) })
 	}
 }
 

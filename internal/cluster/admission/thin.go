@@ -43,9 +43,9 @@ func (h *thinning) refuses(now time.Duration, t Ticket) bool {
 	return refused < thinnedTo-1 || !h.refused.CompareAndSwap(refused, 0)
 }
 
-// thin decides that for a greedy flow which has just offered an item.
+// thin decides that for a greedy flow that makes no gets, and has just offered an item to an overloaded level.
 func (l *level[T]) thin(now time.Duration, f *flow[T]) {
-	if !l.impatient || now >= l.overloadedUntil || f.asked < thinnedFrom*f.served {
+	if f.asked < thinnedFrom*f.served {
 		return
 	}
 	f.bar.thinning.until.Store(int64(now + period))

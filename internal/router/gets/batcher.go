@@ -56,17 +56,19 @@ type Round interface {
 // A Batcher gathers the gets of one Raft group. So many have a turn at a time, and the others wait by level and flow.
 // It is safe for concurrent use.
 type Batcher struct {
-	open  func(*batch) // gives a new batch its source
-	turns int
-	epoch time.Time
+	open      func(*batch) // gives a new batch its source
+	mostTurns int
+	window    func() int // or nil
+	epoch     time.Time
 
 	mu       sync.Mutex
 	waiting  *admission.Queue[Get]
 	gathered []Get         // have a turn, and are in no batch yet
 	line     presence.Line // of the last of those
-	taken    int           // turns
-	batches  int           // under way
-	boarding *batch        // the one of those that takes further gets, or nil
+	turns    int
+	taken    int    // turns
+	batches  int    // under way
+	boarding *batch // the one of those that takes further gets, or nil
 	leftAt   time.Duration
 	alarm    *time.Timer
 	alarmAt  time.Duration // 0 unless it is set
@@ -86,11 +88,14 @@ func NewRoundBatcher[R Round](next func() R, turns int) *Batcher {
 }
 
 func newBatcher(open func(*batch), turns int) *Batcher {
-	b := &Batcher{open: open, turns: turns, epoch: time.Now(), waiting: admission.NewQueue[Get]()}
+	b := &Batcher{open: open, mostTurns: turns, turns: turns, epoch: time.Now(), waiting: admission.NewQueue[Get]()}
 	b.alarm = time.AfterFunc(time.Hour, b.ring)
 	b.alarm.Stop()
 	return b
 }
+
+// KeepWithin has a new Batcher give no more turns than window returns.
+func (b *Batcher) KeepWithin(window func() int) { b.window = window }
 
 // Submit starts a get. It never blocks, and may call Failed before it returns.
 func (b *Batcher) Submit(t admission.Ticket, get Get) {
@@ -142,6 +147,9 @@ func (b *Batcher) push(now time.Duration, t admission.Ticket, get Get) (retryAft
 
 // advanceLocked gives out the free turns, and sends a batch off if one is due.
 func (b *Batcher) advanceLocked(now time.Duration) {
+	if b.window != nil {
+		b.turns = min(b.mostTurns, b.window())
+	}
 	for b.waiting.Len() > 0 {
 		if b.taken >= b.turns && (b.taken >= b.turns+b.turns/4 || !b.waiting.NextIsQuiet()) {
 			b.ringByLocked(now, now+shedEvery)

@@ -67,7 +67,8 @@ func (w *Writer) Warm(answers []shardapi.WriteAnswer) {
 type progress struct {
 	tie      presence.Tie
 	unsentOf *client // set while a tied write has no attempt under way
-	entry    entry   // in the Docket, whose lock guards its changes
+	place    admission.Place
+	entry    entry // in the Docket, whose lock guards its changes
 
 	sendBy, answerBy time.Duration
 	// surelyWantedUntil is sendBy for the earliest deadline that the caller can have.

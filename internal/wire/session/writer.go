@@ -146,6 +146,15 @@ func (w *Writer) CountBarred(t admission.Ticket, requests int, now time.Duration
 	w.queue.CountBarred(now, t, requests)
 }
 
+// Enter is that of the queue, and needs no lock.
+func (w *Writer) Enter(t admission.Ticket) admission.Place { return w.queue.Enter(t) }
+
+// Window is that of the queue, and needs no lock.
+func (w *Writer) Window(now time.Duration) int { return w.queue.Window(now) }
+
+// CountShedGet is that of the queue, and needs no lock.
+func (w *Writer) CountShedGet(t admission.Ticket, now time.Duration) { w.queue.CountShedGet(now, t) }
+
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
 	w.SubmitAll([]Submission{{write, packed}}, now)
@@ -172,7 +181,7 @@ func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 }
 
 func (w *Writer) begin(write *Write, packed *Packed, now time.Duration) {
-	p := progress{tie: write.Caller.Tie(), packed: packed}
+	p := progress{tie: write.Caller.Tie(), packed: packed, place: w.queue.Enter(write.Ticket)}
 	wait := MaxWait
 	if !write.Began.IsZero() {
 		wait += min(write.Began.Sub(w.options.Epoch)-now, 0)
@@ -471,6 +480,7 @@ func (w *Writer) end(write *Write, reply shardapi.Reply) {
 		reply.RetryAfter = w.queue.RetryHint()
 	}
 	w.clients.removeUnsent(&write.progress)
+	write.progress.place.Leave()
 	write.progress.packed.Recycle()
 	write.progress.packed = nil
 	w.ended = append(w.ended, Ended{write.Caller, write.progress.tie.Line, reply})

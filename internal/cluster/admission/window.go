@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// Credit bounds the writes under way, but not the gets. On cores that are full, those pass in waves of thousands, which
+// a quiet tenant waits behind at every stage. So the flooding flows that make gets share a window: so many of their calls
+// may be in the router, and a get or create that finds it full is refused. See journal/a-window-for-a-flood.md.
+//
+// The window is leastWindow, and what the level serves in windowTime or in windowTrips round trips of a write, whichever is longer.
+// An update takes two such trips on a shard that waits for its disks or links, and three or more on one that waits for CPU. Only the second is slowed.
+const (
+	leastWindow = 768
+	windowTime  = 20 * time.Millisecond
+	windowTrips = 2
+	// While little is refused, the shard may yet store all, and windowTime is up to so many times as long.
+	mostLeniency = 8
+	// The window grows by its own size in each calmDoubles for which the router has read nothing late.
+	calmDoubles = 2 * time.Second
+)
+
+// A window needs no lock. Its times are time.Durations.
+type window struct {
+	size, share    atomic.Int64 // in calls: for all its flows, and for each
+	fullAt, lateAt atomic.Int64
+	_              [64]byte // those are mostly read
+	calls          atomic.Int64
+	_              [64]byte
+}
+
+// windowed is one flow's part in a window.
+type windowed struct {
+	window       *window
+	until, calls atomic.Int64
+}
+
+// stamp keeps a time to within a millisecond, so that the cores which read it seldom have to fetch it again.
+func stamp(at *atomic.Int64, now time.Duration) {
+	if now-time.Duration(at.Load()) > time.Millisecond {
+		at.Store(int64(now))
+	}
+}
+
+func (w *windowed) refuses(now time.Duration, step Step) bool {
+	return step != Swap && int64(now) < w.until.Load() && w.window.calls.Load() >= w.window.size.Load() && w.calls.Load() >= w.window.share.Load()
+}
+
+// note takes a request that is refused.
+func (w *windowed) note(now time.Duration, t Ticket) {
+	if t.Late {
+		stamp(&w.window.lateAt, now)
+	}
+	if w.refuses(now, t.Step) {
+		stamp(&w.window.fullAt, now)
+	}
+}
+
+// binds reports whether the window has lately been full.
+func (w *window) binds(now time.Duration) bool {
+	fullAt := time.Duration(w.fullAt.Load())
+	return fullAt > 0 && now-fullAt < overloadMemory
+}
+
+// A Place is that of a call in a window. The zero Place is for a call that needs none.
+type Place struct{ flow *windowed }
+
+// Enter counts a get or write as being in the router, until its Place is left. It needs no lock.
+func (q *Queue[T]) Enter(t Ticket) (p Place) {
+	if b := q.levels[t.Level].bars.of(t.Flow); b != nil && b.windowed.until.Load() > 0 {
+		p.flow = &b.windowed
+		p.add(1)
+	}
+	return p
+}
+
+// Leave may be called more than once. It needs no lock.
+func (p *Place) Leave() {
+	if p.flow != nil {
+		p.add(-1)
+		p.flow = nil
+	}
+}
+
+func (p *Place) add(calls int64) {
+	p.flow.calls.Add(calls)
+	p.flow.window.calls.Add(calls)
+}
+
+// Window returns the size of the smallest window that has lately been full, or else math.MaxInt. It needs no lock.
+func (q *Queue[T]) Window(now time.Duration) int {
+	size := math.MaxInt
+	for i := range q.levels {
+		if w := &q.levels[i].window; levelPolicies[i].impatient && w.binds(now) {
+			size = min(size, int(w.size.Load()))
+		}
+	}
+	return size
+}
+
+// holdToWindow is for a greedy flow that makes gets, and has just offered an item to an overloaded level.
+func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], roundTrip time.Duration) {
+	l.windowWeight, f.windowWeight = l.windowWeight+1-f.windowWeight, 1
+	leniency := min(max(l.served/max(l.asked-l.served, 1), 1), mostLeniency)
+	allowed := max(leniency*float64(windowTime), windowTrips*float64(roundTrip))
+	size := leastWindow/math.Sqrt(float64(l.parts)) + l.servedItems*allowed/float64(l.memory(now))
+	size *= 1 + float64(max(now-time.Duration(l.window.lateAt.Load()), 0))/float64(calmDoubles)
+	if now-l.sizedAt >= time.Millisecond {
+		l.sizedAt = now
+		l.window.size.Store(int64(size))
+		l.window.share.Store(int64(size / l.windowWeight))
+	}
+	stamp(&f.bar.windowed.until, now+overloadMemory)
+}
