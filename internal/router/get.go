@@ -123,7 +123,9 @@ func (g *get) Canceled() bool { return g.call.Canceled() }
 
 // Found answers the client.
 func (g *get) Found(revision int64, response []byte) {
-	g.claim.count(shardapi.OK)
+	if g.claim.count(shardapi.OK); !g.claim.prompt {
+		g.call.ProbeForSwap()
+	}
 	g.parts = [2][]byte{g.claim.shard.appendHeader(g.header[:0], revision), response}
 	g.call.Reply(g.parts[:]...)
 	g.recycle()

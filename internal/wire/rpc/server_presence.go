@@ -19,6 +19,7 @@ import (
 // A connection is pinged only when a handler asks or while it is polled, so one that is idle costs nothing.
 type pings struct {
 	last    atomic.Pointer[presence.Sighting]
+	swapped atomic.Bool // a swap has come since a get was last answered
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
 
 	answered uint32      // the number of the last that was
@@ -51,6 +52,22 @@ func (c *serverConn) Probe() {
 		c.t.mu.Lock()
 		c.pingLocked()
 		c.t.unlock()
+	}
+}
+
+// NoteSwap says that the call is a swap, so that the client's next get is likely to lead to another.
+func (c *Call) NoteSwap() {
+	if swapped := &c.conn.pings.swapped; !swapped.Load() {
+		swapped.Store(true)
+	}
+}
+
+// ProbeForSwap comes before a linearizable get is answered. A write that follows needs
+// a ping, which then shares the reply's packet, and is answered by the time that the write comes.
+func (c *Call) ProbeForSwap() {
+	if swapped := &c.conn.pings.swapped; swapped.Load() {
+		swapped.Store(false)
+		c.conn.Probe()
 	}
 }
 
