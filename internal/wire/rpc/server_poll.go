@@ -9,33 +9,6 @@ import (
 	"example.com/keyspace.git/internal/wire/warm"
 )
 
-// A connection is polled while it brings leastPolledCalls in each paceWindow, and they stay open
-// for pollsPerCall polls on average. So callers who wait for quick answers are never slowed.
-const (
-	paceWindow       = 20 * time.Millisecond
-	leastPolledCalls = 16
-	pollsPerCall     = 4
-)
-
-// A pace tells whether a connection is worth polling. It is the reader's alone.
-type pace struct {
-	since, readAt time.Time
-	firstID       uint32        // the last stream before the window
-	openFor       time.Duration // summed over its calls
-	heavy         bool
-}
-
-// observe comes before the frames of a read are handled.
-func (p *pace) observe(now time.Time, lastID uint32, openCalls int, every time.Duration) {
-	p.openFor += time.Duration(openCalls) * min(now.Sub(p.readAt), paceWindow)
-	p.readAt = now
-	if window := now.Sub(p.since); window >= paceWindow {
-		calls := int64(lastID-p.firstID) / 2
-		p.heavy = calls/int64(window/paceWindow) >= leastPolledCalls && int64(p.openFor/every) >= calls*pollsPerCall
-		p.since, p.firstID, p.openFor = now, lastID, 0
-	}
-}
-
 // A poller reads and writes a server's busiest connections in turn, at intervals, while their own goroutines sleep.
 //
 // Read as they arrive, a flood's requests come a few at a time. Each few wake a thread, on a core that must first
@@ -44,7 +17,8 @@ func (p *pace) observe(now time.Time, lastID uint32, openCalls int, every time.D
 // Each interval starts a goroutine, whether or not the last has ended. So more cores
 // join in when one is not enough, and a connection that holds one up delays no other.
 type poller struct {
-	every time.Duration
+	every    time.Duration
+	crowding crowding
 
 	mu     sync.Mutex
 	loans  []*loan // those that nobody is reading, the longest unread first

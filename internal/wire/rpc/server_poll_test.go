@@ -14,14 +14,16 @@ func TestOnlyManySlowCallsMakeAConnectionWorthPolling(t *testing.T) {
 		open  int
 		heavy bool
 	}{
-		"a flood":                   {100 * time.Microsecond, 100, true},
+		"a flood":                   {10 * time.Microsecond, 1000, true},
+		"a backlog":                 {100 * time.Microsecond, 500, true},
+		"callers of writes":         {100 * time.Microsecond, 100, false},
 		"a lone caller":             {300 * time.Microsecond, 0, false},
 		"callers of quick reads":    {20 * time.Microsecond, 64, false},
 		"a few beside many waiting": {10 * time.Millisecond, 1000, false},
 	} {
-		var p pace
-		for i, start := uint32(0), time.Now(); i < 5000; i++ {
-			p.observe(start.Add(time.Duration(i)*load.every), 2*i+1, load.open, time.Millisecond)
+		p, by := pace{}, &poller{every: time.Millisecond}
+		for i, start := uint32(0), time.Now(); i < 50_000; i++ {
+			p.observe(start.Add(time.Duration(i)*load.every), 2*i+1, load.open, by)
 		}
 		if p.heavy != load.heavy {
 			t.Errorf("%s: polled is %t", name, p.heavy)

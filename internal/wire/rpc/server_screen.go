@@ -51,6 +51,7 @@ func (c *serverConn) screen(id uint32, next []byte) (taken int) {
 		return 0
 	}
 	t.lastStreamID, t.lastAcceptedID = id, id
+	t.in.pace.screened++
 	t.countReceivedLocked(int(data.Length))
 	c.trailersLocked(id, false, TooManyRequests, retryAfter, true)
 	return end
