@@ -22,8 +22,11 @@ type screen struct {
 	peer    *rpc.Peer
 	request etcdwire.Request
 	hints   admission.Hints
+	runs    [admission.Swap + 1]run // by step
+}
 
-	// The run of like requests that it has refused and not yet counted. first has the sum of their costs.
+// A run is like requests that have been refused and not yet counted. first has the sum of their costs.
+type run struct {
 	refused int
 	first   traffic.Request
 	shard   *shard
@@ -46,18 +49,19 @@ func (s *screen) Refuses(method string, body []byte, behind time.Duration) (retr
 		return 0, false
 	}
 	ticket.Step, ticket.Late = step, behind > admission.LateAfter
-	group, last := shard.getWayOf(key).group, &s.first.Ticket
-	if s.refused == 0 || s.refused == longestRun || group != s.group || verb != s.first.Verb || ticket.Flow != last.Flow || ticket.Level != last.Level || step != last.Step {
+	r, group := &s.runs[step], shard.getWayOf(key).group
+	last := &r.first.Ticket
+	if r.refused == 0 || r.refused == longestRun || group != r.group || verb != r.first.Verb || ticket.Flow != last.Flow || ticket.Level != last.Level {
 		if !group.WouldBar(ticket) {
 			return 0, false
 		}
-		s.Settle()
-		s.shard, s.group = shard, group
-		s.first = traffic.Request{Verb: verb, Ticket: ticket, Key: append(s.first.Key[:0], key...), Outcome: traffic.Refused}
+		r.settle()
+		r.shard, r.group = shard, group
+		r.first = traffic.Request{Verb: verb, Ticket: ticket, Key: append(r.first.Key[:0], key...), Outcome: traffic.Refused}
 	} else {
 		last.Cost += ticket.Cost
 	}
-	s.refused++
+	r.refused++
 	return s.hints.Retry(), true
 }
 
@@ -81,10 +85,16 @@ func (s *screen) parse(method string, body []byte) (step admission.Step, ok bool
 
 // Settle implements rpc.Screen.
 func (s *screen) Settle() {
-	if s.refused > 0 {
-		s.first.Ticket.Cost /= s.refused
-		s.group.CountBarred(s.first.Ticket, s.refused)
-		s.shard.meter.RecordShed(s.first, s.refused)
-		s.refused = 0
+	for i := range s.runs {
+		s.runs[i].settle()
+	}
+}
+
+func (r *run) settle() {
+	if r.refused > 0 {
+		r.first.Ticket.Cost /= r.refused
+		r.group.CountBarred(r.first.Ticket, r.refused)
+		r.shard.meter.RecordShed(r.first, r.refused)
+		r.refused = 0
 	}
 }

@@ -94,7 +94,7 @@ func (q *Queue[T]) Overload(now time.Duration, l Level) { q.levels[l].overload(n
 // Swamped reports whether an overloaded level is asked for over twice the cost that it serves, and no window keeps its writes few.
 func (q *Queue[T]) Swamped(now time.Duration) bool {
 	for i := range q.levels {
-		if l := &q.levels[i]; now < l.overloadedUntil && l.asked > 2*l.served && !l.window.binds(now) {
+		if l := &q.levels[i]; now < l.overloadedUntil && l.asked > 2*l.served && (!l.window.binds(now) || int64(l.items) > l.window.size.Load()) {
 			return true
 		}
 	}
