@@ -24,6 +24,7 @@ flags_of() { # LOAD
 	creates) echo --calls writes-only ;;
 	no-pods) echo --scenario events-and-leases ;;
 	flat-out) echo --scenario events-and-leases --flood 2 ;;
+	256k-nodes) echo --scenario events-and-leases --nodes 256000 ;;
 	tenth) echo --scenario events-and-leases --flood 0.1 --apiservers 2 ;;
 	leases) echo --scenario events-and-leases --flood 0 --apiservers 0 ;;
 	killed | paused) echo --scenario "event-leader-$1" ;;
