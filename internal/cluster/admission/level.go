@@ -82,8 +82,7 @@ type level[T any] struct {
 	stats LevelStats
 }
 
-func (l *level[T]) push(now time.Duration, t Ticket, item T, roundTrip time.Duration) bool {
-	floodQueue := floodQueueFor(roundTrip)
+func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue, quickestTrip time.Duration) bool {
 	l.age(now)
 	l.heedRefusedGets()
 	f := l.flow(t.Flow)
@@ -111,7 +110,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, roundTrip time.Dura
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	if greedy && l.impatient && now < l.overloadedUntil {
-		l.restrain(now, f, roundTrip)
+		l.restrain(now, f, quickestTrip)
 	}
 	part := float64(floodQueue) / float64(l.memory(now))
 	paced := excess > 1 && l.pace(now, f, cost, part)
@@ -143,10 +142,9 @@ func (l *level[T]) heedRefusedGets() {
 }
 
 // restrain keeps a greedy flow, which has just offered an item, from taking all of the router's CPU.
-func (l *level[T]) restrain(now time.Duration, f *flow[T], roundTrip time.Duration) {
-	if l.bars.show(&f.bar); f.bar.pace.makesGets(now) {
-		l.holdToWindow(now, f, roundTrip)
-	} else {
+func (l *level[T]) restrain(now time.Duration, f *flow[T], quickestTrip time.Duration) {
+	l.bars.show(&f.bar)
+	if l.holdToWindow(now, f, quickestTrip); !f.bar.pace.makesGets(now) { // gets wait for pings, and so fill the window while sockets are full
 		l.thin(now, f)
 	}
 }

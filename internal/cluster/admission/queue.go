@@ -19,10 +19,11 @@ const (
 // queued. Sustained excess load marks its level overloaded. Flows that ask for more than an equal
 // share may then queue only a few tens of milliseconds of work, and the rest is refused at once.
 type Queue[T any] struct {
-	levels [Levels]level[T]
-	turn   int64 // the greatest level turn served so far
-	shedAt time.Duration
-	hints  Hints
+	levels   [Levels]level[T]
+	turn     int64 // the greatest level turn served so far
+	shedAt   time.Duration
+	hints    Hints
+	quickest quickest
 
 	// Grace, where it is longer than the usual limit, is how long an item may wait.
 	Grace time.Duration
@@ -51,7 +52,7 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
 	}
-	if !l.push(now, t, item, q.RoundTrip) {
+	if !l.push(now, t, item, q.floodQueue(), q.quickest.trip()) {
 		return q.RetryHint(), false
 	}
 	return 0, true
@@ -104,8 +105,8 @@ func (q *Queue[T]) Swamped(now time.Duration) bool {
 // RetryHint returns a time after which to try a refused request again.
 func (q *Queue[T]) RetryHint() time.Duration { return q.hints.Retry() }
 
-// floodQueueFor is long enough that a flooding flow has items waiting whenever the shard makes room.
-func floodQueueFor(roundTrip time.Duration) time.Duration { return max(leastFloodQueue, roundTrip*3/2) }
+// floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
+func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }
 
 // Pop removes the item whose turn it is.
 func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, false) }
@@ -151,7 +152,7 @@ func (q *Queue[T]) Shed(now time.Duration, refuse func(item T, retryAfter time.D
 	}
 	q.shedAt = now
 	for i := range q.levels {
-		q.levels[i].shed(now, max(MaxWait, q.Grace), floodQueueFor(q.RoundTrip), func(item T) { refuse(item, q.RetryHint()) })
+		q.levels[i].shed(now, max(MaxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.RetryHint()) })
 	}
 }
 

@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// Credit bounds the writes under way, but not the gets. On cores that are full, those pass in waves of thousands, which
-// a quiet tenant waits behind at every stage. So the flooding flows that make gets share a window: so many of their calls
-// may be in the router, and a get or create that finds it full is refused. See journal/a-window-for-a-flood.md.
+// Credit bounds the writes under way at the leader, but not the gets. On cores that are full, calls pass in waves of thousands, which
+// a quiet tenant waits behind at every stage. So once a router reads late, the flooding flows share a window: so many of their calls
+// may be in the router, and one that finds it full is refused, unless it is the swap after a get. See journal/a-window-for-a-flood.md.
 //
-// The window is leastWindow, and what the level serves in windowTime or in windowTrips round trips of a write, whichever is longer.
-// An update takes two such trips on a shard that waits for its disks or links, and three or more on one that waits for CPU. Only the second is slowed.
+// The window is leastWindow, and what the level serves in windowTime or in windowTrips of its quickest round trips, whichever is longer.
+// With group commit, a get and its swap each take up to two such trips. So a shard that only waits for its disks or links is not slowed.
 const (
-	leastWindow = 768
-	windowTime  = 20 * time.Millisecond
-	windowTrips = 2
-	// While little is refused, the shard may yet store all, and windowTime is up to so many times as long.
-	mostLeniency = 8
+	leastWindow = 384
+	windowTime  = 12 * time.Millisecond
+	windowTrips = 5
+	// While little is refused, the shard may yet store all, and that time is up to so many times as long.
+	mostLeniency = 12
 	// The window grows by its own size in each calmDoubles for which the router has read nothing late.
 	calmDoubles = 2 * time.Second
 )
@@ -35,6 +35,7 @@ type window struct {
 type windowed struct {
 	window       *window
 	until, calls atomic.Int64
+	sparesSwaps  atomic.Bool
 }
 
 // stamp keeps a time to within a millisecond, so that the cores which read it seldom have to fetch it again.
@@ -45,7 +46,8 @@ func stamp(at *atomic.Int64, now time.Duration) {
 }
 
 func (w *windowed) refuses(now time.Duration, step Step) bool {
-	return step != Swap && int64(now) < w.until.Load() && w.window.calls.Load() >= w.window.size.Load() && w.calls.Load() >= w.window.share.Load()
+	return int64(now) < w.until.Load() && (step != Swap || !w.sparesSwaps.Load()) &&
+		w.window.calls.Load() >= w.window.size.Load() && w.calls.Load() >= w.window.share.Load()
 }
 
 // note takes a request that is refused.
@@ -100,17 +102,39 @@ func (q *Queue[T]) Window(now time.Duration) int {
 	return size
 }
 
-// holdToWindow is for a greedy flow that makes gets, and has just offered an item to an overloaded level.
-func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], roundTrip time.Duration) {
+// holdToWindow is for a greedy flow that has just offered an item to an overloaded level.
+func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], quickestTrip time.Duration) {
+	lateAt := time.Duration(l.window.lateAt.Load())
+	if lateAt == 0 {
+		return
+	}
 	l.windowWeight, f.windowWeight = l.windowWeight+1-f.windowWeight, 1
-	leniency := min(max(l.served/max(l.asked-l.served, 1), 1), mostLeniency)
-	allowed := max(leniency*float64(windowTime), windowTrips*float64(roundTrip))
-	size := leastWindow/math.Sqrt(float64(l.parts)) + l.servedItems*allowed/float64(l.memory(now))
-	size *= 1 + float64(max(now-time.Duration(l.window.lateAt.Load()), 0))/float64(calmDoubles)
 	if now-l.sizedAt >= time.Millisecond {
+		leniency := min(max(l.served/max(l.asked-l.served, 1), 1), mostLeniency)
+		allowed := leniency * float64(max(windowTime, windowTrips*quickestTrip))
+		size := leastWindow/math.Sqrt(float64(l.parts)) + l.servedItems*allowed/float64(l.memory(now))
+		size *= 1 + float64(max(now-lateAt, 0))/float64(calmDoubles)
 		l.sizedAt = now
 		l.window.size.Store(int64(size))
 		l.window.share.Store(int64(size / l.windowWeight))
 	}
-	stamp(&f.bar.windowed.until, now+overloadMemory)
+	w := &f.bar.windowed
+	if gets := f.bar.pace.makesGets(now); gets != w.sparesSwaps.Load() {
+		w.sparesSwaps.Store(gets)
+	}
+	stamp(&w.until, now+overloadMemory)
 }
+
+// quickest is the shortest round trip of the last one or two periods that had any.
+type quickest struct{ since, latest, before time.Duration }
+
+// Answered takes how long the shard took over an item.
+func (q *Queue[T]) Answered(now, trip time.Duration) {
+	if k := &q.quickest; now-k.since >= period {
+		*k = quickest{now, trip, k.latest}
+	} else {
+		k.latest = min(k.latest, trip)
+	}
+}
+
+func (k quickest) trip() time.Duration { return min(k.latest, k.before) }

@@ -71,7 +71,8 @@ func (p *stages) advance(u update) {
 			panic("a swap was refused")
 		}
 		p.queue.Pop(p.now)
-		u.place, p.queue.RoundTrip = p.queue.Enter(u.ticket), p.busyUntil-p.now+p.trip
+		u.place = p.queue.Enter(u.ticket)
+		p.queue.Answered(p.now, p.trip) // as if now and then one write met no queue
 	case 2:
 		u.place.Leave()
 		if p.stored[u.ticket.Flow]++; u.ticket.Flow == quietFlow {

@@ -409,7 +409,9 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 		}
 		return
 	}
-	w.credit.answered(p.roundTrip)
+	if w.credit.answered(p.roundTrip); !a.BeforeLog && !code.DidNotRun() {
+		w.queue.Answered(now, p.roundTrip)
+	}
 	if a.Reply.Work > 0 && !code.DidNotRun() {
 		w.queue.Charge(admission.Ticket{Level: write.Ticket.Level, Flow: write.Ticket.Flow, Cost: a.Reply.Work})
 	}
