@@ -12,9 +12,6 @@ import (
 // Once mostOverlapping are held, each further one begins only after overlapAfter.
 const mostOverlapping, overlapAfter = 16, 100 * time.Millisecond
 
-// On a bulk shard, a round may begin while a router has yet to answer so many.
-const mostUnanswered = 2
-
 // A round is reads with one stamp.
 type round struct {
 	stamp shardapi.Stamp
@@ -85,9 +82,7 @@ func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duratio
 func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now time.Duration) {
 	r := &from.recalled
 	if h.Stamp > r.answered {
-		if r.answers.add(now - time.Duration(h.Stamp)); r.awaitedUntil != 0 {
-			r.awaitedUntil = max(r.awaitedUntil, now+min(h.For, shardapi.LongestHold)+p.slack(from))
-		}
+		r.answers.add(now - time.Duration(h.Stamp))
 	}
 	if h.More && p.serving {
 		p.recalls.enlist(from, now)
@@ -135,13 +130,7 @@ func (p *Proposer) mayOverlap(now time.Duration) bool {
 	if len(k.earlier) >= mostOverlapping {
 		after = overlapAfter
 	}
-	answered := k.recalled
-	if p.policy.Floods { // a busy router takes several gatherings to answer
-		if answered = 0; len(k.earlier) >= mostUnanswered {
-			answered = k.earlier[len(k.earlier)-mostUnanswered].stamp
-		}
-	}
-	return now >= time.Duration(k.recalled)+after && !k.awaits(func(r *Router) bool { return r.answered < answered })
+	return now >= time.Duration(k.recalled)+after && !k.awaits(func(r *Router) bool { return r.answered < k.recalled })
 }
 
 // awaits reports whether the latest round waits for a router of some kind.
@@ -163,13 +152,10 @@ func (p *Proposer) beginRound(now time.Duration) {
 		return
 	}
 	p.readGatherer.restart()
-	last := k.recalled
 	k.recalled = k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {
-		if r.awaitedUntil == 0 || r.answered >= last {
-			r.awaitedUntil = max(r.awaitedUntil, now+p.slack(r))
-		}
+		r.awaitedUntil = max(r.awaitedUntil, now+p.slack(r))
 		r.Conn.Queue(shardapi.FrameRecall, k.recalled.Append)
 		r.Conn.Flush()
 	}
