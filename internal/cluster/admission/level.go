@@ -65,6 +65,7 @@ type level[T any] struct {
 	turn    int64 // the level's own start time among the levels
 
 	overloadedUntil time.Duration
+	calmAt          time.Duration // when an item was last offered while it was not
 	heldAt          time.Duration // when an item that had waited for heldWait was last served
 	bars            bars
 	window          window
@@ -76,6 +77,7 @@ type level[T any] struct {
 	asked, served, weight     float64       // the sums of the flows'
 	windowWeight, servedItems float64       // likewise
 	advanced                  float64       // the clock's advance, which fades as those do
+	peakServed                float64       // fades more slowly
 	costBefore                int64         // at the start of the period
 	grownFor                  int           // periods
 
@@ -84,7 +86,9 @@ type level[T any] struct {
 
 func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue, quickestTrip time.Duration) bool {
 	l.age(now)
-	l.heedRefusedGets()
+	if l.heedRefusedGets(); now >= l.overloadedUntil {
+		l.calmAt = now
+	}
 	f := l.flow(t.Flow)
 	cost := int64(t.Cost)
 	f.shares = t.shares()
@@ -144,7 +148,7 @@ func (l *level[T]) heedRefusedGets() {
 // restrain keeps a greedy flow, which has just offered an item, from taking all of the router's CPU.
 func (l *level[T]) restrain(now time.Duration, f *flow[T], quickestTrip time.Duration) {
 	l.bars.show(&f.bar)
-	if l.holdToWindow(now, f, quickestTrip); !f.bar.pace.makesGets(now) { // gets wait for pings, and so fill the window while sockets are full
+	if !l.holdToWindow(now, f, quickestTrip) || !f.bar.pace.makesGets(now) { // gets wait for pings, and so fill the window while sockets are full
 		l.thin(now, f)
 	}
 }
@@ -271,6 +275,7 @@ func (l *level[T]) age(now time.Duration) {
 	before := l.period
 	l.period = now.Truncate(period)
 	kept := keptAfter(l.period - before)
+	l.peakServed = max(l.served, peakFade*l.peakServed)
 	l.asked, l.served, l.weight, l.advanced = kept*l.asked, kept*l.served, kept*l.weight, kept*l.advanced
 	l.windowWeight, l.servedItems = kept*l.windowWeight, kept*l.servedItems
 

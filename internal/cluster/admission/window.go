@@ -13,11 +13,15 @@ import (
 // The window is leastWindow, and what the level serves in windowTime or in windowTrips of its quickest round trips, whichever is longer.
 // With group commit, a get and its swap each take up to two such trips. So a shard that only waits for its disks or links is not slowed.
 const (
-	leastWindow = 384
+	leastWindow = 512
 	windowTime  = 12 * time.Millisecond
 	windowTrips = 5
-	// While little is refused, the shard may yet store all, and that time is up to so many times as long.
-	mostLeniency = 12
+	// That time holds once the cost refused is strictFrom times the most that was lately served. Below that it is longer, up to
+	// mostLeniency times, or a small window would itself keep a shard overloaded that could store all. For the same reason an overload
+	// has no window until windowAfter, by when the shard has shown what it can serve.
+	strictFrom, mostLeniency = 4, 16
+	windowAfter              = time.Second
+	peakFade                 = 0.97 // in each period
 	// The window grows by its own size in each calmDoubles for which the router has read nothing late.
 	calmDoubles = 2 * time.Second
 )
@@ -102,15 +106,15 @@ func (q *Queue[T]) Window(now time.Duration) int {
 	return size
 }
 
-// holdToWindow is for a greedy flow that has just offered an item to an overloaded level.
-func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], quickestTrip time.Duration) {
+// holdToWindow is for a greedy flow that has just offered an item to an overloaded level. It reports whether there is a window.
+func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], quickestTrip time.Duration) bool {
 	lateAt := time.Duration(l.window.lateAt.Load())
-	if lateAt == 0 {
-		return
+	if lateAt == 0 || now-l.calmAt < windowAfter {
+		return false
 	}
 	l.windowWeight, f.windowWeight = l.windowWeight+1-f.windowWeight, 1
 	if now-l.sizedAt >= time.Millisecond {
-		leniency := min(max(l.served/max(l.asked-l.served, 1), 1), mostLeniency)
+		leniency := min(max(strictFrom*max(l.peakServed, l.served)/max(l.asked-l.served, 1), 1), mostLeniency)
 		allowed := leniency * float64(max(windowTime, windowTrips*quickestTrip))
 		size := leastWindow/math.Sqrt(float64(l.parts)) + l.servedItems*allowed/float64(l.memory(now))
 		size *= 1 + float64(max(now-lateAt, 0))/float64(calmDoubles)
@@ -123,6 +127,7 @@ func (l *level[T]) holdToWindow(now time.Duration, f *flow[T], quickestTrip time
 		w.sparesSwaps.Store(gets)
 	}
 	stamp(&w.until, now+overloadMemory)
+	return true
 }
 
 // quickest is the shortest round trip of the last one or two periods that had any.
