@@ -72,6 +72,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
 - [refusing-a-flood-of-updates](refusing-a-flood-of-updates.md): A flood is refused at its gets, and thinned while a router reads it late.
 - [screening-a-flood](screening-a-flood.md): A flood's excess is refused before it becomes a call.
+- [a-window-for-a-flood](a-window-for-a-flood.md): On full cores a flood may have few calls under way, which halves the waits and costs no throughput.
 - [regular-keys](regular-keys.md): Nodes' renewals are told from a flood that looks like them.
 - [renewals-of-256000-nodes](renewals-of-256000-nodes.md): Regular keys get more than an equal share, and their credit grows to suit a slow disk.
 - [one-account](one-account.md): One account has all that a request costs.
@@ -134,6 +135,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [waiting-less-for-memory](waiting-less-for-memory.md): Apply waits less for memory.
 - [what-a-router-spends](what-a-router-spends.md): Routers answer in batches and prefetch, and what remains is packing, sockets and the cipher.
 - [polling-a-flood](polling-a-flood.md): A router reads a flood once a millisecond, and pings its clients for each round of reads.
+- [a-ping-with-the-answer](a-ping-with-the-answer.md): The ping that a swap needs leaves with its get's answer, and callers that wait are seldom polled.
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 

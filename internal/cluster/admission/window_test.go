@@ -120,8 +120,8 @@ func TestAWindowDoesNotSlowAShardThatWaitsForItsDisks(t *testing.T) {
 func TestAWindowDoesNotKeepAShardOverloaded(t *testing.T) {
 	p := newStages(8, time.Second/50_000/9, 2*ms)
 	p.run(windowAfter/2, 1)
-	p.passCost /= 10 // as when it has learned to pack the values
-	p.run(time.Second, 1)
+	p.passCost /= 10        // as when it has learned to pack the values
+	p.run(6*time.Second, 1) // for its pace to rise
 	if p.run(time.Second, 1); p.refusedOf[firstFlood] > 0 {
 		t.Errorf("refused %d", p.refusedOf[firstFlood])
 	}
