@@ -42,6 +42,15 @@ The likelier cause was found on separate machines: at each change of the file, e
 
 With 15 stores held to one core each, four stripes and 120,000 Events a second, three deaths healed in 1.9, 4.4 and 3.9 s. No sample of the flood fell below 118,000, and the lease p99 was 8.3 ms. That is one run.
 
+## A stripe of pods, on separate machines
+
+In the largest cluster, stripes of Events healed in 20 s and one of pods in 214 s. A zone that was cut off meanwhile took the pods down. Two changes followed from the logs, and **neither has been measured there.**
+
+| Seen | Now |
+|---|---|
+| Its snapshot of 3.3 GB went at 28 MB/s, on links of 375 that jitter by milliseconds. It gave way at 2 ms of queue, as a list does | The snapshot of any but a bulk shard gives way at 6 ms. In the pacer's model, that takes a full link's queue from 3.2 to 6.8 ms at the p99. It gains 12% on a link that stalls, and the model has no steady jitter |
+| The new member saved five snapshots of about 4 GB in 80 s. Log that it had yet to apply made each next one due | A replica puts a snapshot off while over a quarter of its log, and over 64 MiB, is unapplied, if its disk is ample |
+
 ## What is left
 
 - A replica that crashes replays its own log, however long that is.

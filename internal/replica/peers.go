@@ -73,6 +73,8 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 	need := (*netpace.Need)(&c.link.shared.NeededAt)
 	switch policy := c.self.Shard.Class.Policy(); {
+	case purpose == link.Snapshots && !policy.Floods:
+		conn.Pace(netpace.Repair, need)
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare, need)
 	case purpose == link.Writes || policy.Protected:

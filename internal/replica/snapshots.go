@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 
 	// longLogBytes take several seconds to replay.
 	longLogBytes = 2 << 30
+
+	// No replica that keeps up has farBehindBytes of log to apply.
+	farBehindBytes = 64 << 20
 
 	// A byte of log takes about replayCost times as long to replay as a byte of snapshot takes to load.
 	replayCost = 4
@@ -102,7 +106,10 @@ func (s *saver) loop(wanted func() bool) {
 		}
 		sizes := s.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, s.diskPace.Saturated(), s.now())
-		if s.readable.Load() && s.now() >= retryAt && (awaited || s.snapshotDue() || wanted() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))) {
+		worthSaving := func() bool {
+			return s.snapshotDue() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))
+		}
+		if s.readable.Load() && s.now() >= retryAt && (awaited || wanted() || worthSaving() && !s.isCatchingUp(sizes)) {
 			if err := s.gauge.freeBy(s.saveSnapshot); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 				retryAt = s.now() + snapshotRetryAfter
@@ -112,6 +119,14 @@ func (s *saver) loop(wanted func() bool) {
 			s.replay.attempted(s.now())
 		}
 	}
+}
+
+// isCatchingUp reports whether much of the log has yet to be applied, so that a snapshot would be due again at once. A tight disk cannot wait.
+func (s *saver) isCatchingUp(sizes wal.Sizes) bool {
+	var applied uint64
+	s.drive(func(n *consensus.Node) { applied = n.Status().Applied.Index })
+	room, _ := s.gauge.measure()
+	return room.ample() && s.log.BytesThrough(math.MaxUint64)-s.log.BytesThrough(applied) > max(farBehindBytes, sizes.SinceSnapshot/4)
 }
 
 // A logGrowth is how quickly a log has lately grown. It follows a rise at once, and a fall over some seconds, so that a pause in a flood is no calm.

@@ -89,7 +89,7 @@ func newGovernor(p Priority) governor {
 		return governor{tolerated: 2 * time.Millisecond, leastFloor: spareFloor, limit: unlimited}
 	case Flood:
 		return governor{tolerated: 3 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
-	case FloodFeed:
+	case Repair, FloodFeed:
 		return governor{tolerated: 6 * time.Millisecond, leastFloor: floodFloor, limit: unlimited}
 	default:
 		return governor{tolerated: 8 * time.Millisecond, leastFloor: steadyFloor, steady: true, limit: unlimited}

@@ -28,11 +28,13 @@ const (
 	Urgent Priority = iota
 	// Steady traffic grows only with the writes that are stored, so nothing is gained by holding it up for long: logs and live feeds.
 	Steady
+	// Repair is the snapshot of any but a bulk shard. That is a failure nearer to an outage for as long as it takes, so it goes before lists and floods.
+	Repair
 	// FloodFeed is a bulk shard's feed. Holding it up only makes watchers late, so it gives way after the writes that it comes from.
 	FloodFeed
 	// Flood traffic is a bulk shard's log and gets. No link may be enough for it, and holding it up has routers refuse the excess.
 	Flood
-	// Spare traffic would take any room there is: snapshots, lists, catching up, and all that clients can ask a router for.
+	// Spare traffic would take any room there is: a bulk shard's snapshots, lists, catching up, and all that clients can ask a router for.
 	Spare
 )
 
