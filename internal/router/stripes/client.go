@@ -66,9 +66,7 @@ func connectEdition(o shardclient.Options, groups []*topology.Shard, connect fun
 		stripes = append(stripes, connect(o))
 	}
 	c := New(order, stripes, roundGap(o.Docket, groups[0]))
-	if c.edition = groups[0].Edition.Number; !o.Shard.Class.Policy().Protected {
-		c.crowd = max(len(o.Cluster.RoutersOf(o.Shard.Whole))-fewRouters, 0)
-	}
+	c.edition = groups[0].Edition.Number
 	return c
 }
 
@@ -82,7 +80,6 @@ type Client struct {
 	order    Shard
 	stripes  []Shard
 	edition  uint64
-	crowd    int       // the routers beyond fewRouters, unless the shard is critical
 	changing *Changing // nil unless another edition is to follow
 
 	ctx     context.Context

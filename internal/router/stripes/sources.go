@@ -23,10 +23,8 @@ const (
 	bytesAhead       = 32 << 20
 	leastSourceBytes = 128 << 10
 	// Each changed stripe costs a request. So when the frontier shows several, the tail pauses this long for each
-	// beyond the first, and the next requests each bring more changes. Every router asks too,
-	// so it pauses no less than that for each router beyond fewRouters.
+	// beyond the first, and the next requests each bring more changes.
 	frontierPause, longestPause = 500 * time.Microsecond, 20 * time.Millisecond
-	fewRouters                  = 8
 	maxDues                     = 1024
 )
 
@@ -104,9 +102,7 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		}
 		t.mu.Unlock()
 		if t.news.send(); changed > 1 {
-			pause.For(ctx, max(min(time.Duration(max(changed-1, t.client.crowd))*frontierPause, longestPause), t.client.paceFor(changed)))
-		} else if changed == 1 && t.client.crowd > 0 {
-			pause.For(ctx, min(time.Duration(t.client.crowd)*frontierPause, longestPause))
+			pause.For(ctx, max(min(time.Duration(changed-1)*frontierPause, longestPause), t.client.paceFor(changed)))
 		}
 	}
 }
