@@ -84,3 +84,21 @@ Every renewal was stored, with a p99 of 73 ms over the run, and three records of
 Their supervisors took up to half the core, nearly all in the kernel, and grew from 40 MB to 190. I first suspected the parsing of the cluster file, which turned out to take 5 ms and 2 MB.
 The clue was that only supervisors beside replicas with data had grown. At each change of the file, a supervisor asks whose log each folder holds.
 It did so by reading the log as nobody's and taking the name from the error, and that error sent it on to the next segment. **So each step of any move had every machine read all its logs.** It now reads one header.
+
+## From 3 to 12 stores again
+
+`scripts/scale-drill.sh` gives four routers 13 cores and the generator 7. In one run on a quiet machine, three stores took 108,000 Events a second, and twelve in four stripes 294,000: 2.7 times. Twelve stripes took 275,000.
+The twelve were offered 540,000. Routers used 11.8 of their cores, much of it to refuse the rest, while each leader used 0.65 of its one. So the script now offers 380,000. Its first runs had about half their cores withheld, and show nothing.
+
+**All routers often chose the same follower.** In profiles from 92 small stores, one stripe's follower used 880 ms of CPU in 5 s, as much as a leader. Another used 210 ms, and served no read.
+Each router kept the follower that had been ready first. Routers now take followers by their place in the file. The gain was not timed.
+
+**Not kept: fewer polls for changes.** Only a flood's stripes have a pace, and in those profiles the ordering leader of pods used as much CPU as that of events.
+The commit "Poll stripes for changes less often as routers multiply" paused 0.5 ms for each router beyond eight. I gave four routers the pause of 32, with 1,000 pod writes a second on four stripes and four busy cores.
+
+| Two runs each, in turn | Packets/s | Cores | Delivery p99 |
+|---|---|---|---|
+| Without | 57,000; 71,000 | 2.9; 2.9 | 99; 77 ms |
+| With | 49,000; 52,000 | 2.9; 2.9 | 143; 113 ms |
+
+It may still pay on machines where packets are dear.

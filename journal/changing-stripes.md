@@ -59,6 +59,24 @@ On 32 cores, one run each:
 A mirror read, packed and committed 2 MB in turn, which covered about 185,000 of the shard's revisions a second on four cores. It now overlaps up to four steps. With no flood, that took one mirror from 62,000 revisions a second to 105,000.
 **I first argued that a step's number made this safe.** The simulation found gaps within six seeds: a late step of another round can have the same number. A step now names the whole place that it follows, and 400 seeds pass.
 
+## The switch was not the pause
+
+I had blamed the switch, and expected to tune the mirrors' last steps and the routers' first credit. Routers' logs of slow requests, laid beside the replicas' logs, showed otherwise.
+These are three runs of `scripts/restripe-drill.sh 2 4 100000` on 32 cores, with 0.1 to 0.2 withheld.
+
+| Disk | Slowest write | Slowest renewal |
+|---|--:|--:|
+| Real | 3,310 ms | 245 ms |
+| Real | 173 ms | 75 ms |
+| In memory | 146 ms | 10 ms |
+
+No request took 200 ms at any switch. The first run's stall began 3 s later, once the old stripes had stopped, and writes waited in the routers' queues. Two things happen then:
+
+- Supervisors delete the old logs. They rested at most 50 ms between steps, and not at all between files. That can make the leases' syncs late for long enough that the [disk's pace](one-bucket-for-the-disk.md) falls. They now rest nine times as long as each step took.
+- At each change of the file, every supervisor read all the logs on its machine. That was fixed for healing's sake.
+
+I do not know which of the two it was. Three runs with both fixed had about 15 cores withheld, and writes took seconds before the change began, so they show nothing.
+
 ## An hour's TTL leases
 
 A new stripe got all TTL leases in one directive at the switch, which no short drill shows. After an hour of the flood they are 549,000: about 10 MB for each stripe to fetch and log before its first write.
@@ -75,6 +93,5 @@ The copies stay apart from the stripe's leases until then, or a recovery could l
 
 ## What is left
 
-- Measure at full size on a quiet machine. A router's clients of the new stripes begin with no session and the least credit, which may be what follows the switch.
 - Budgets shrink during a change, other shards' too, since both editions claim memory. Events went from 1.8 GiB to 815 MiB in those runs. A shard that is over half full needs more machines in the same change.
 - The continuous backup could keep its chain, since the history is unbroken.

@@ -18,9 +18,21 @@ Beacons and reports say that the next will be late, so routers and the ordering 
 **The price.** A leader that falls silent in a doze is replaced after about 2 s, where it took 0.35. One whose process dies is still replaced at once.
 The first read after a doze waits for one probe, so that a serializable read is no staler than before.
 
+## What it gains
+
+Each figure is one run of `scripts/wide-drill.sh`, and counts the routers and the ordering group too.
+
+| Idle | Cores before | After | Packets/s before | After |
+|---|--:|--:|--:|--:|
+| 16 stripes and 2 routers, on four cores of a busy machine | 0.61 | 0.19 | 3,260 | 1,650 |
+| 256 stripes and 8 routers, on 32 cores, before the last fix below | 7.5 | 3.4 | | 34,500 |
+
+In the first row, a stripe's replica went from 8.8 thousandths of a core to 2.3. It still takes about 10 MiB.
+
 ## What went wrong
 
 - I aligned the leader's beat by moving its ticks back in time. Two beats could then fall within a millisecond, and the leader resigned for want of answers. It now shortens its ticks, never below the usual length.
 - A router's housekeeper, on its slower tick, took a second-old beacon for a leader that owed it an answer. Its roll calls woke each stripe 2 s after it had dozed, and the first measurement showed no gain.
+- A stripe doubted the ordering leader in the same way, and stayed connected to that group's followers. Ending that took the first row from 0.27 cores to 0.19.
 
-The simulation saw neither, since it has its own timers. It does rouse each replica, pause the leader and begin faults in a doze, and 500 seeds of each pass.
+The simulation saw none of these, since it has its own timers. It does rouse each replica, pause the leader and begin faults in a doze, and 500 seeds of each pass.
