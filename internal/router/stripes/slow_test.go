@@ -2,11 +2,13 @@ package stripes
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
@@ -77,6 +79,17 @@ func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
 			t.Errorf("got code %d at revision %d, want the compaction's", reply.Code, reply.Revision)
 		}
 	})
+}
+
+func TestASerializableListPassesACompactionThatAStripeCannotReach(t *testing.T) {
+	c := New(strandedGroup{}, []Shard{trailingGroup{strandedGroup{revision: 9}, 9}, strandedGroup{revision: 7}}, noGap)
+	defer c.Close()
+	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
+	var failed error
+	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list}); reply.Code == shardapi.NoLeader {
+		failed = errors.New("no leader")
+	}
+	knownbug.Shows(t, "serializable lists fail if the ordering group stops as it compacts", failed)
 }
 
 func noGap(time.Duration) time.Duration { return 0 }
