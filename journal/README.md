@@ -159,6 +159,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [supervising-processes](supervising-processes.md): A supervisor looks after processes that anyone may start.
 - [stable-placement](stable-placement.md): Placement is computed, and stays put.
 - [a-hundred-small-stores](a-hundred-small-stores.md): On small machines, a leader is limited by its packets to and from each router.
+- [a-thousand-machines](a-thousand-machines.md): The rollout runs on a cluster of 1,000, and twenty dead machines heal in it.
 - [the-default-plan](the-default-plan.md): Stripes and routers follow from the machines and nodes, and stripes stay in sets of machines.
 - [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
 - [changing-stripes](changing-stripes.md): New stripes mirror the keys and their history, and one entry switches to them.

@@ -93,3 +93,25 @@ A first run of 15a67c4c lasted 130 s, with no fault, and the apiservers listed a
 | **Lists avoid the machine that leads the leases, and their own shard's leader takes that share** | As many links carry them as before. The lease leader has a majority without its two busiest followers |
 
 Replicas learn of that machine through memory that they share, so the rule follows a failover. That memory had been shared only by replicas on one file system, though the manual advises a disk of their own for leases.
+
+## Ten minutes, at 2008c99f
+
+This run had 18 stores, so that the plan gave pods four stripes: 24 GB of disk holds little history of three. A store was destroyed at 150 s. Another zone, with the lease leader and both ordering leaders, was cut off from 360 to 390 s.
+All 32 apiservers listed again at 440 s. **The drill passed, and the three records of calls were clean.**
+
+| Seconds | Events stored/s | Lease p99 | Pod write p99 |
+|---|--:|--:|--:|
+| 25 to 145 | All 150,000 | 31 ms | 161 ms |
+| The store is dead | All | 29 ms | 176 ms |
+| Healing | 149,980 | 34 ms | 207 ms |
+| The zone is cut off | 147,600 | 50 ms | 401 ms, and **a sixth were refused** |
+| The lists | 149,900 | 32 ms | 1.8 s |
+| The whole run | 149,750 | 36 ms, with all 7,296,000 stored | 901 ms |
+
+Keeping lists off the lease leader's machine took the lease p99 during them from over 224 ms to 32. Three targets were missed:
+
+1. **Pod watches.** Sixteen apiservers had a p99 under 1 s, fourteen had 1 to 4.6 s, and two had 20 and 51 s. The hosts of those two withheld 24 and 50% when I looked, though a third at 26% kept up. Three watches had to list again.
+2. **The lists took 244 to 308 s,** and began again eight times each. Healing had put two pod stripes on one disk, so the shard kept only 31 to 48 s of history, as its log now says. The lists therefore ended only once the job had.
+   We thought of letting a list hold its revision, but its watch would then be told "compacted". Five minutes of this job need about 35 GB of disk for each stripe.
+3. **A pod stripe took 214 s to heal,** where the stripes of events took 20. So the zone's cut found it with two voters, and stopped it for 30 s.
+   Its snapshot of 3.3 GB went at 28 MB/s, since it gave way like a list. The new replica then saved five snapshots of its own while it was still behind. Both have been changed since.
