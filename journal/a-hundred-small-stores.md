@@ -62,7 +62,7 @@ The lease promise held in every run, and the gate of 25 ms in none. Leaders' mac
 
 ## The default plan, with the whole rollout
 
-Those runs had placements written by hand, and no pods. The next question is **whether the plan that an operator gets for 100 small machines carries the brief's whole rollout, and heals without stalling it.**
+Those runs had placements written by hand, and no pods. The next question is **whether the plan that an operator gets for 100 small machines carries the whole rollout, and heals without stalling it.**
 It takes 20 stores of two cores, 80 of one, and 16 clients. A thousand machines are worth starting only if this holds.
 
 All three runs were of 788436a2. The first two had no flood: I gave the drills too little time to store their objects, and then a bug refused those.
