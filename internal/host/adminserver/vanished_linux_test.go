@@ -1,6 +1,7 @@
 package adminserver
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -46,6 +47,9 @@ func TestAnAnswerThatTricklesEndsWhenItsCallerVanishes(t *testing.T) {
 	must(raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
 	}))
+	if errors.Is(err, unix.EPERM) && unix.Geteuid() != 0 {
+		t.Skip("this kernel lets only root filter a TCP socket")
+	}
 	must(err)
 	select {
 	case err := <-ended:
