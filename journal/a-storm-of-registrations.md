@@ -45,5 +45,6 @@ With no cache, an apiserver reads a Lease before it updates it. Direct renewals 
 | 500 a second on busy cores, one run | 6.6 ms | 11.3 ms |
 | 15,000 nodes in the flood, two runs, on a host that withheld 2 to 7 cores | 13; 12 ms | 27; 17 ms |
 
-In the second row the p99s were 65 and 67 ms, against 209 and 72. Each watcher of Leases also costs its apiserver a decoding of every renewal, where the cache did that once.
+In the second row the p99s were 65 and 67 ms, against 209 and 72. With 2,000 nodes on busy cores they were 46 and 25 ms, against 61 and 36.
+On a quiet host, one run without the cache forwarded 3,645 Events a second for 15,000 nodes, with a lease p99 of 27 ms. Each watcher of Leases also costs its apiserver a decoding of every renewal, where the cache did that once.
 We chose a slower renewal over a controller that can go blind. An apiserver that no controller manager uses can keep its cache.

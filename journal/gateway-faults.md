@@ -124,6 +124,7 @@ Two runs each, in which one of two gateways was killed under 4,000 nodes. The ga
 | The second row, without ML-KEM | 0.8; 1.0 s | 2.1; 3.6 s |
 
 With all cores the loops lagged, and Events stayed below their rate for the rest of the flood. Handshakes now get three quarters, which is still one core of two, so no row shows that.
+At 15,000 nodes, one run of d6d31952 then had a p99 of 3.3 s, and its slowest renewal took 4.5 s. That is no better than the 4.6 s before, probably since the nodes lack CPU: those with a core to themselves had a p99 of 91 ms.
 We kept ML-KEM: an apiserver offers it, and the gateway should not weaken a connection. Putting an address's spare dials last was not built, since many load balancers hide the address.
 
 ## What is not solved

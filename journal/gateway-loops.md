@@ -112,3 +112,29 @@ We took the rest for the nodes' own, and gave them more cores. One run each, on 
 
 So that guess was at most half right. In the last run six seconds had a p99 of 12 to 16 ms. The flood's first had 85, and one in which the rate dipped had 76.
 The gateway collected once in each run. Whether that is the dip was not measured, and is the next thing to find out.
+
+## Huge pages, and longer rounds
+
+Runs on a busy machine had differed by more than any change gained. So we ran two gateways in one drill, on the same cores, with 2,500 nodes and 5,000 Events a second each. Each pair is one run, in µs for each Event.
+
+| Change | Without | With |
+|---|--:|--:|
+| **Rounds of at least 2 ms, in place of 0.5** | 127 | 109 |
+| 4 ms in place of 2, which was being profiled | 112 | 108 |
+| **Huge pages** | 117; 111 | 109; 102 |
+| One byte is left unread in each socket | About 120 | About 120 |
+
+- A longer round shares its wake-up and its writes to the routers among more requests. It adds about 0.7 ms to a renewal's median, so a loop with few sockets keeps the short one.
+- Go never unmaps its heap. So the gateway grows it at the start, untouched, advises huge pages, and frees it. That cost 20 to 35 MB of 310.
+- A request takes 4.7 packets: two from client-go, the answer, and acknowledgements. Linux acknowledges when a read empties the socket, so we tried never emptying it. That saved 0.3 packets for one more system call, and was not kept.
+
+These are three runs each at 15,000 nodes, in turn, on a quiet host, with 15 s of flood. The command was that of the second table, with `--joining 256`, and only the gateway differed.
+The new one also reads a repeat whose message has quotes without a decoder. All stored 37,380 to 37,550 Events a second.
+
+| Gateway | µs | Lease p99, ms | In the flood's first second | Quiet p99, ms |
+|---|--:|--:|--:|--:|
+| 15a67c4c | 126; 122; 120 | 54; 39; 36 | 127; 87; 83 | 105; 52; 37 |
+| **d6d31952** | 104; 104; 101 | 26; 37; 27 | 19; 21; 32 | 36; 47; 33 |
+
+The slow first second is gone. We think that it was the heap's page faults, but did not run the changes apart at this size.
+**Both targets are still just missed.** The nodes sent 1% of renewals 7 to 10 ms late, and those with a core to themselves saw 13 to 22 ms.
