@@ -26,6 +26,7 @@ Routers beside different apiservers have no client in common, so a wave takes on
 | 84 machines, 137 processes | 81 | 208 s |
 | 332 machines, 428 processes | 85 | 211 s |
 
-In [the drill](a-snapshot-just-in-time.md), the ten supervisors took under 2 s together.
+In [the drill](a-snapshot-just-in-time.md), the ten supervisors took under 2 s together. With 100 real supervisors, TLS and 48 routers on three cores, one `restart` took 142 s.
+Its first try was refused: every process ran the new program to ask its version, at each of the command's looks, and some always took over 2 s. A process now remembers the answer for a file.
 
 `TestAnUpgradeRollsUnderLoad…` required `finalize` to refuse old supervisors after a `restart`. `TestSupervisorsTakeANewProgramAndKeepTheirProcesses` now does, of supervisors that cannot be renewed.

@@ -29,9 +29,10 @@ type follower struct {
 	program os.FileInfo
 	log     *slog.Logger
 
-	share   atomic.Pointer[replica.Share]
-	callers *tenure.Callers
-	heard   atomic.Uint64 // the revision of any file that it has followed since its machine's; see hearsay.go
+	share     atomic.Pointer[replica.Share]
+	callers   *tenure.Callers
+	installed installation
+	heard     atomic.Uint64 // the revision of any file that it has followed since its machine's; see hearsay.go
 
 	mu       sync.Mutex
 	seen     os.FileInfo // of the file that latest came from
@@ -102,7 +103,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 		OldSettings: NeedsRestart(started, latest, f.self),
 	}
 	if report.Installed = build.This(); report.OldProgram {
-		if report.Installed, err = build.Of(f.site.Executable); err != nil {
+		if report.Installed, err = f.installed.buildOf(f.site.Executable); err != nil {
 			report.BadProgram = err.Error()
 		}
 	}

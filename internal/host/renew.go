@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -61,7 +60,7 @@ func (l *Local) adopt() {
 // An edit of the machine's certificates or address is for its processes too, so that takes a restart of the service.
 func (l *Local) isRenewable(s *site) bool {
 	installed, err := os.Stat(s.Executable)
-	if l.argv == nil || err != nil || sameFile(installed, l.program) || !l.takesBequests(s.Executable, installed) {
+	if l.argv == nil || err != nil || sameFile(installed, l.program) || !l.takesBequests(s.Executable) {
 		return false
 	}
 	own, err := topology.LoadUsed(l.config)
@@ -74,16 +73,12 @@ func (l *Local) isRenewable(s *site) bool {
 		(self == nil || self.AdminAddress == l.address || own.Generation < s.cluster.Generation)
 }
 
-// takesBequests runs a program to ask. A busy machine may not start it in time, so it asks again, and remembers a yes.
-func (l *Local) takesBequests(program string, installed os.FileInfo) bool {
+// takesBequests runs a program to ask. A busy machine may not start it in time, so it asks again.
+func (l *Local) takesBequests(program string) bool {
 	const tries = 3
-	if known := l.successor.Load(); known != nil && sameFile(*known, installed) {
-		return true
-	}
 	for range tries {
-		if next, err := build.Of(program); err == nil && next.Protocol >= version.First {
-			l.successor.Store(&installed)
-			return true
+		if next, err := l.installed.buildOf(program); err == nil {
+			return next.Protocol >= version.First
 		}
 	}
 	return false

@@ -51,7 +51,7 @@ type Local struct {
 	argv        []string
 	interrupted func() error
 	program     os.FileInfo // as it was at the start
-	successor   atomic.Pointer[os.FileInfo]
+	installed   installation
 	inherited   bequest
 
 	certificates *trust.Store // with which the supervisor serves; nil without TLS
