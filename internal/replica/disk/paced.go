@@ -74,7 +74,7 @@ func (p *pacedFS) wrap(f File, use Use) File {
 // every sync on the disk, so it rests between steps for longer than they take.
 func (p *pacedFS) Remove(path string) error {
 	const freedPerStep, worthARest = 16 << 20, 1 << 20
-	restFactor, longestRest, left := time.Duration(4), 50*time.Millisecond, int64(freedPerStep)
+	restFactor, longestRest, left := 4, 50*time.Millisecond, int64(freedPerStep)
 	if p.leisurely {
 		restFactor, longestRest, left = 9, 2*time.Second, worthARest
 	}
@@ -91,7 +91,7 @@ func (p *pacedFS) Remove(path string) error {
 		if err = f.Truncate(size); err == nil {
 			err = f.Sync()
 		}
-		time.Sleep(min(restFactor*time.Since(began), longestRest))
+		time.Sleep(min(time.Duration(restFactor)*time.Since(began), longestRest))
 	}
 	// On a full or failing disk the file must go all the same.
 	if removeErr := p.FS.Remove(path); removeErr != nil {
