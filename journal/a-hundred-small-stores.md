@@ -102,3 +102,7 @@ The commit "Poll stripes for changes less often as routers multiply" paused 0.5 
 | With | 49,000; 52,000 | 2.9; 2.9 | 143; 113 ms |
 
 It may still pay on machines where packets are dear.
+
+## Twelve and 99 again
+
+Those profiles also showed that all routers often used one follower of a stripe, which is mended. So the first question is open again, and the figure for 12 stores rests on two runs that disagree. This time each size runs three times.
