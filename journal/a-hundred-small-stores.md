@@ -106,3 +106,14 @@ It may still pay on machines where packets are dear.
 ## Twelve and 99 again
 
 Those profiles also showed that all routers often used one follower of a stripe, which is mended. So the first question is open again, and the figure for 12 stores rests on two runs that disagree. This time each size runs three times.
+
+| Stores | Offered/s | Stored/s, at 1da6c463 | Write p99 | Lease p99 |
+|--:|--:|---|---|---|
+| 12 | 130,000 | 125,000, all, 127,000 | 0.3 to 0.6 s | 44, 46, 65 ms |
+| 99 | 855,000 | 528,000 | 3.7 s | **111 ms** |
+| 99 | 700,000 | 587,000, 617,000 | 2.3 to 2.5 s | 64, 92 ms |
+
+The percentiles lack one client, whose reports I failed to fetch. In the last two runs its lease p99 was 226 and 311 ms, and its own generator was 72 and 151 ms late.
+
+Both sizes gained, and the smaller gained more, so **99 stores now carry 50 to 59% of linear.** The limit has moved. Stripe leaders' machines had from 4 to 47% of their core idle, and the ordering leader's two cores only 10%.
+The hash gives every stripe the same share, so the leader whose host withholds most sets the rate. Next I would give the ordering leader four cores, and have a leader that is short of CPU give way to an idler follower.
