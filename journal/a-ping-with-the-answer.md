@@ -21,6 +21,9 @@ These are gets and swaps a second from stock clientv3, without and with the earl
 
 The first two rows are within the noise.
 
+A flood may lose by it. Offered 50,000 events a second, two busy cores stored less with the early ping in all six pairs of runs, by 2 to 38%, though runs of one build ranged from 31,000 to 50,000.
+So a connection that is polled, or has over 128 calls open, gets none. We did not time that last limit.
+
 ## Against 5fccd61
 
 `keyspace up` had six cores of a quiet machine, with TLS. Each cell is one run of 0.4 to 0.8 s: calls a second, and the whole store's µs of CPU for each.
@@ -38,4 +41,4 @@ The first two rows are within the noise.
 | 256; 8, of 64 bytes | 56,251; 43 | 52,805; 42 |
 | 8; 2, of 500 KB | 541; 8,580 | 490; 7,980 |
 
-Three rows are 6 to 9% slower, though they take less CPU.
+Three rows are 6 to 9% slower, though they take less CPU. In two longer pairs of runs on two busy cores, the events of 10 KB were a third quicker or more, and the other two went once each way.

@@ -64,10 +64,16 @@ func (c *Call) NoteSwap() {
 
 // ProbeForSwap comes before a linearizable get is answered. A write that follows needs
 // a ping, which then shares the reply's packet, and is answered by the time that the write comes.
+// Among many calls it would only be under way when the next round began, which would then wait for two.
 func (c *Call) ProbeForSwap() {
-	if swapped := &c.conn.pings.swapped; swapped.Load() {
+	const fewCalls = 128
+	if swapped := &c.conn.pings.swapped; swapped.Load() && c.t.openCalls.Load() <= fewCalls {
 		swapped.Store(false)
-		c.conn.Probe()
+		c.t.mu.Lock()
+		defer c.t.unlock()
+		if !c.t.polled { // which is pinged for every round
+			c.conn.pingLocked()
+		}
 	}
 }
 

@@ -65,3 +65,17 @@ func TestWhoeverAwaitsAClientLearnsThatItGaveUp(t *testing.T) {
 		call.Reply()
 	}
 }
+
+func TestOnlyAClientThatSwapsIsPingedWithAnAnswer(t *testing.T) {
+	server := startPlainServer(t)
+	dialRaw(t, server.address).call(1, methodHold, nil)
+	call := await(t, server.held)
+	defer call.Reply()
+	if call.ProbeForSwap(); call.conn.pings.pinging.Load() {
+		t.Error("a client that only reads was pinged")
+	}
+	call.NoteSwap()
+	if call.ProbeForSwap(); !call.conn.pings.pinging.Load() {
+		t.Error("a client that swaps was not pinged")
+	}
+}
