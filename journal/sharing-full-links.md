@@ -29,3 +29,12 @@ We kept 3 ms, which leaves the leases more room. The signal does not pass betwee
 the log twice, which kept that follower behind. We found it by reading, after a plain rollout stored 112,000 events a second with its relay partly off.
 
 **What is left.** The stores send 290 to 320 of their 357 MB/s. Roles still move every few seconds, and a paced socket spends some of its time under the link's rate.
+
+## Longer runs, of 0582d53c
+
+Two encrypted runs of 14 s on a quiet machine delivered 73,000 and 52,000 events a second, for the first and second seeds. Pod watches had a p99 of 101 and 81 ms. The rate takes about 3 s to rise, which the shorter runs weigh more.
+The stores then sent 310 to 320 MB/s, so we estimate those runs at 76% and 72% of the roofline.
+
+**One plain rollout stored 148,000 events a second, and delivered only 135,000 in time.** Its feed fell steadily behind, to 1.1 s, on links that were 70% full.
+At one look the pacer was holding the feed to 82 MB/s, with 1.3 MB unsent, and some sockets of gets to 13 MB/s.
+Our guess is that a busy router acknowledges late, and that the pacer takes that for a queue. Two things are worth trying, and neither was measured: looking at the bytes in flight several times before a cut, and sending Events as edits.
