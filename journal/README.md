@@ -136,6 +136,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [what-a-router-spends](what-a-router-spends.md): Routers answer in batches and prefetch, and what remains is packing, sockets and the cipher.
 - [polling-a-flood](polling-a-flood.md): A router reads a flood once a millisecond, and pings its clients for each round of reads.
 - [a-ping-with-the-answer](a-ping-with-the-answer.md): The ping that a swap needs leaves with its get's answer, and callers that wait are seldom polled.
+- [where-a-flood-waits](where-a-flood-waits.md): A flood waits for cores at each step, and the one placement that sped it up broke the lease gate.
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 

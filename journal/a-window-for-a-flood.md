@@ -47,6 +47,8 @@ Without a window, another machine gave 49,000 and 61,000, with medians of 135 an
 The first version held a flood from the moment of overload. On a disturbed rig, the rollout's cold start overloaded one router. Its window of 1,100 then made it refuse most events, which kept the window small, and 74,000 of 150,000 were stored.
 Now the window begins a second later. And it is up to 16 times as long unless the cost refused is four times the most that was lately served.
 
+The table above is of the first version. The final one was timed only while the host withheld 1.7 to 4.2 cores, in four runs with various settings. It stored 14,000 to 36,000 of 600,000, and the rate rose during each run but one.
+
 ## Not kept
 
 "Begin rounds of reads before a busy router has answered the last" doubled the rounds on two cores, and took a get from 58 to 45 ms there. On six cores it stored 40,000 against 49,000, and on the rig 131,000 (disturbed) against 150,000.
