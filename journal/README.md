@@ -195,6 +195,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-new-operator](a-new-operator.md): A cluster was set up, healed and restored by the manual alone.
 - [checking-the-catalog-and-the-floor](checking-the-catalog-and-the-floor.md): It ran on the catalog, the floor and healing, with disks that lose unsynced writes.
 - [checking-changes-of-stripes-and-leaps](checking-changes-of-stripes-and-leaps.md): It ran on changes of stripes, the archive, leaps and the gateway, and explains the one record that had not been clean.
+- [checking-cutovers-and-followers](checking-cutovers-and-followers.md): It ran on a split's cutover, gets on followers and the release, and found that a command kept its hold when its machine lost power.
 - [code-review](code-review.md): A write, a read and a watch event were followed through the code.
 - [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
