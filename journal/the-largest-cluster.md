@@ -115,3 +115,7 @@ Keeping lists off the lease leader's machine took the lease p99 during them from
    We thought of letting a list hold its revision, but its watch would then be told "compacted". Five minutes of this job need about 35 GB of disk for each stripe.
 3. **A pod stripe took 214 s to heal,** where the stripes of events took 20. So the zone's cut found it with two voters, and stopped it for 30 s.
    Its snapshot of 3.3 GB went at 28 MB/s, since it gave way like a list. The new replica then saved five snapshots of its own while it was still behind. Both have been changed since.
+
+## Once more
+
+One machine's links do not jitter, so it cannot say **whether the pod stripe now heals before the zone is cut, and what the faster snapshot costs the watches.** The same run can.
