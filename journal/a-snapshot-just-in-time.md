@@ -25,7 +25,8 @@ Nobody waits for it longer than the replay would take. The controller asks in it
 | A rolling upgrade, with [its other changes](an-upgrade-in-one-command.md) | Not ended after 125 and 190 s | 50 s, within the flood. Lease p99 24 ms |
 
 **Read the first row with care.** The floods lasted 60 and 50 s before, and 45 s after, and each heal ended after its flood. Saving took 6.3 s, sending 2 and loading 2.7, and the writes of that time took the rest.
-What has changed is that the time follows the state's size, and not the flood's length. In the second row the heal used the snapshot that the rebuild had saved in 2.3 s, so the fair ratio is 1.2.
+One more run, with a flood of 80 s, healed **within the flood, in 43 s**: 14 s for the snapshot, and 28 s to catch up. Its lease p99 was 15 ms. The old build had no such run, so the gain at this size is not measured.
+In a flood, healing thus still takes three times the copy. In the second row the heal used the snapshot that the rebuild had saved in 2.3 s, so the fair ratio is 1.2.
 
 On three idle cores and no disk, a replica replays 670,000 writes a second, follows a leader's log at 500,000, and saves 240 MB/s. In the drill both the save and the catching up ran at about 70 MB/s, on a disk that all replicas shared.
 
