@@ -246,9 +246,13 @@ func (f *fleet) forkCopy(file string) {
 	f.startFrom(file, "a")
 	f.vouch("a")
 	put(f.t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
+	forked := harness.Find(f.statusOn("a"), "default-1").PID // an empty replica takes over its port at once
+	if forked <= 0 {
+		f.t.Fatal("the copy does not run")
+	}
 	f.hosts["b"].Signal(syscall.SIGCONT)
 	f.hosts["c"].Signal(syscall.SIGCONT)
-	f.waitUntil("the copy to stop", func() bool { return !listening(f.file().Replica("default-1").Address) })
+	f.waitUntil("the copy to stop", func() bool { return syscall.Kill(forked, 0) != nil })
 	resume()
 	f.expectFirstAnswerIsNew()
 }
