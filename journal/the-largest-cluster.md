@@ -119,3 +119,16 @@ Keeping lists off the lease leader's machine took the lease p99 during them from
 ## Once more
 
 One machine's links do not jitter, so it cannot say **whether the pod stripe now heals before the zone is cut, and what the faster snapshot costs the watches.** The same run can.
+
+With the code of 29497ab6, the snapshot took 45 s, and the stripe was whole about 70 s after `heal_after`. The zone's cut then stopped no shard.
+The drill passed again, and the three records were clean. These hosts withheld 20 cores from the clients, against 12 before.
+
+| | 2008c99f | 29497ab6 |
+|---|--:|--:|
+| Events stored/s; p99 | 149,750; 354 ms | 149,830; 283 ms |
+| Lease p99; that of its delivery | 36 ms; 52 ms | 42 ms; 120 ms |
+| Pod writes stored | 97.6% | 99.3% |
+| Apiservers whose pod watch had a p99 under 1 s; the worst | 16; 51 s | 11; 19 s |
+| The lists | 244 to 308 s | 251 to 287 s |
+
+The best watches' p99 rose from 0.4 to 0.8 s. One run on other hosts cannot say whether the snapshot did that.
