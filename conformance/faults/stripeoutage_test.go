@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // What docs/stripes.md says goes on while a group has no quorum.
@@ -27,12 +29,14 @@ func (s *stage) goesOnWithout(dead int) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), 2*harness.Patience)
 	defer cancel()
 	client, keys := s.Client(s.shard), make([]string, s.stripes)
+	var revision int64
 	for i := range keys {
 		for keys[i] = prefix; topology.StripeOf([]byte(keys[i]), s.stripes) != i; {
 			keys[i] += "k"
 		}
-		_, err := client.Put(ctx, keys[i], "v")
+		put, err := client.Put(ctx, keys[i], "v")
 		s.must(err)
+		revision = put.Header.Revision
 	}
 	finds := func(key string, want int, options ...clientv3.OpOption) {
 		s.t.Helper()
@@ -42,6 +46,11 @@ func (s *stage) goesOnWithout(dead int) {
 		}
 	}
 	groups := s.groups()
+	s.WaitFor("the ordering group's followers to apply the puts, which a serializable read may else miss", func(status adminapi.Status) bool {
+		return !slices.ContainsFunc(harness.Shard(status, s.shard).AllReplicas(), func(r adminapi.ReplicaStatus) bool {
+			return slices.Contains(groups[s.stripes], r.ID) && r.Revision < revision
+		})
+	})
 	s.kill(groups[s.stripes][:dead]...)
 	time.Sleep(pastGrace)
 	finds(keys[0], 1, clientv3.WithSerializable())
