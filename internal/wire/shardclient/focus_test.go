@@ -54,4 +54,7 @@ func TestAHelperIsOneFollowerInTheLeadersTerm(t *testing.T) {
 	helps(b, stale, a, b)
 	helps(a, a)
 	helps(b, a, b) // or all routers would stay with the one that was ready first
+	f.on = leader
+	helps(a, a)
+	helps(a, a, b)
 }
