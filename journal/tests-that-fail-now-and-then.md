@@ -43,3 +43,11 @@ The short fault tests no longer run apart, which took 271 s, since the long ones
 ## Two cores
 
 `make test` passed in 9 min 51 s at c31423ea, as a user without root on two cores. That was one run, with an empty build cache and the modules already fetched. `internal/replica` took 185 s of it.
+
+## Two tests that asked for luck
+
+Both failed in the first whole run of 29497ab6, after passing in every earlier one that I know of.
+
+- **`TestALoneReplicaDoesNotServeBesideItsGrownShard`** waited for a forked copy's port to close. The copy did stop, but its empty successor took the port 49 ms later, between two looks. The test now waits for the process to end.
+- **`TestStripedShardGoesOnWithoutAPart`** killed the ordering group's leader just after a put, and then wanted that key in a serializable list. The list had only the key before it.
+  I infer that the survivor had not yet heard of the commit, which a serializable read allows. The test now waits until the followers have applied both puts, and still wants both keys.
