@@ -50,4 +50,5 @@ Both failed in the first whole run of 29497ab6, after passing in every earlier o
 
 - **`TestALoneReplicaDoesNotServeBesideItsGrownShard`** waited for a forked copy's port to close. The copy did stop, but its empty successor took the port 49 ms later, between two looks. The test now waits for the process to end.
 - **`TestStripedShardGoesOnWithoutAPart`** killed the ordering group's leader just after a put, and then wanted that key in a serializable list. The list had only the key before it.
-  I infer that the survivor had not yet heard of the commit, which a serializable read allows. The test now waits until the followers have applied both puts, and still wants both keys.
+  I first blamed the surviving follower, but a review showed that such a list is made at the lowest of the stripes' revisions. So the other stripe had probably not yet heard of the put, which a serializable read allows.
+  The test now waits until every replica has that revision, and still wants both keys.

@@ -46,9 +46,9 @@ func (s *stage) goesOnWithout(dead int) {
 		}
 	}
 	groups := s.groups()
-	s.WaitFor("the ordering group's followers to apply the puts, which a serializable read may else miss", func(status adminapi.Status) bool {
+	s.WaitFor("every replica to learn of the puts, which a serializable read may else miss", func(status adminapi.Status) bool {
 		return !slices.ContainsFunc(harness.Shard(status, s.shard).AllReplicas(), func(r adminapi.ReplicaStatus) bool {
-			return slices.Contains(groups[s.stripes], r.ID) && r.Revision < revision
+			return r.Revision < revision
 		})
 	})
 	s.kill(groups[s.stripes][:dead]...)
