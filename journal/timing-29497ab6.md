@@ -46,3 +46,32 @@ Those runs of `stripes` made me suspect a regression. It was not confirmed: a2c2
 The seeds were 16593, 8430 and 31354, and for a2c29a8e 24352, 26400 and 20506.
 **The second run of `stripes` had a lease p99 of 97 ms in its flood, with no core withheld.** I do not know why, and did not keep its report.
 In `killed`, event writes stopped for 113, 127 and 82 ms. The events that the fault cost were worth 1.6, 1.3 and 0.3 s of the flood, where the aim is 1 s.
+
+## The rollout in turn with 5fccd61, and the rest
+
+| Load | Thousands of events stored and delivered/s | Write p99, ms | Delivery p99, ms | µs each | Pod delivery p99, ms | Lease p99, ms | Cores withheld |
+|---|---|---|---|---|---|---|---|
+| `rollout`, 5fccd61 | 45; 67; 66 | 1,008; 725; 623 | 1,028; 733; 627 | 151; 135; 140 | 145; 66; 66 | 16.6; 8.2; 8.2 | 3.3; 0; 0.1 |
+| `rollout` | 146; 150; 150 | 549; 230; 111 | 2,572; 598; 169 | 59; 58; 55 | 96; 66; 52 | 17.7; 13.4; 9.9 | 2.5; 0; 0.1 |
+| `creates` | 150; 150; 150 | 67; 52; 47 | 85; 75; 54 | 43; 38; 35 | | 12.0; 9.9; 8.1 | 0.3; 0; 0 |
+| `leases`, on 1.2, 1.0 and 1.1 cores | | | | | | 7.3; 6.7; 6.9 | 0; 0; 0 |
+| `paused` | 135; 139; 139 | 643; 569; 492 | 983; 647; 717 | 60; 56; 57 | 122; 105; 139 | 14.8; 12.5; 13.4 | 0.4; 0.1; 0.2 |
+| `encrypted` | 82; 43; 77 | 532; 1,188; 733 | 549; 1,196; 918 | 80; 94; 74 | 170; 807; 336 | 13.8; 22.0; 12.7 | 0.5; 0; 0 |
+
+Each run had its own seed. The first `rollout` stored all 150,000 a second. In `paused`, event writes stopped for 358, 283 and 292 ms, and the shortfalls were worth 1.7, 1.2 and 1.2 s.
+Only `rollout` took turns with 5fccd61, and 11023be was not timed again.
+
+| Script | Figure | Runs | Cores withheld |
+|---|---|---|---|
+| `scale-drill.sh` | Thousands of events stored/s on 12 stores | 281; 268; 334 | 0.2; 0.1; 0 |
+| | Delivery p99, s | 4.3; 3.0; 3.9 | |
+| | The routers' cores, of 13 | 11.7; 12.0; 12.2 | |
+| `DURATION=32s restripe-drill.sh 2 4 100000` | Slowest write, ms | 165; 141; 140 | 0.1; 0; 0 |
+| | Write p99, ms | 62; 54; 51 | |
+| | Lease p99, ms | 6.4; 5.6; 5.2 | |
+| `time-archive.sh cost` | Thousands of events/s with no backup | 93; 114; 131 | 0; 0; 0 |
+| | With one | 102; 117; 123 | |
+| | Lease p99 with no backup, ms | 9.9; 9.4; 9.6 | |
+| | With one | 9.7; 11.4; 9.6 | |
+
+I cut the figures for three stores from the output of `scale-drill.sh` by mistake, so these runs give no ratio. Each change of stripes ended before its drill did, and every event was stored and delivered.
