@@ -1,4 +1,4 @@
-// Package knownbug marks a test's assertion as expected to fail, for a bug in docs/known-issues.md.
+// Package knownbug marks a test's assertion as expected to fail, for a bug in the README's known issues.
 //
 // A marker excuses only the error that it is given, so a set-up that fails still fails the test.
 // With the fix, the marker becomes an ordinary check of that error.
