@@ -27,7 +27,7 @@ type Number uint64
 // This build speaks the versions from Oldest to Newest.
 const (
 	Oldest Number = 9
-	Newest Number = 9
+	Newest Number = 10
 )
 
 // First is in force in a group whose log has no Stamp. Builds of the protocols before it speak only their own.
