@@ -36,6 +36,8 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// Intact says that its log holds more than it was founded with, and is not known to have lost anything.
 	Intact bool `json:"intact,omitempty"`
+	// Damage is, in a StatusOfFiles, what is wrong with a file, or why they could not all be read.
+	Damage string `json:"damage,omitempty"`
 	// Gap says that its log goes on past LastIndex, after entries that it has yet to fetch.
 	Gap bool `json:"gap,omitempty"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
@@ -110,9 +112,15 @@ func (s *Status) Ailment() string {
 }
 
 func (p *process) addAdminRoutes() {
-	p.Admin.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+	p.Admin.HandleFunc("GET /status", func(w http.ResponseWriter, r *http.Request) {
+		status := p.status()
+		if r.URL.RequestURI() == StatusOfFiles {
+			if err := p.scrubNow(r.Context()); err != nil {
+				status.Damage = err.Error()
+			}
+		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(p.status()) // fails only if the asker has gone
+		_ = json.NewEncoder(w).Encode(status) // fails only if the asker has gone
 	})
 	p.Admin.HandleFunc("GET /readyz", p.verb((*core).ready))
 	p.Admin.HandleFunc("GET /livez", func(w http.ResponseWriter, r *http.Request) {

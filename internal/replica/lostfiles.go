@@ -75,8 +75,11 @@ func (s *saver) replaceFiles(take func(*state.Store) *state.Snapshot, write snap
 func (s *saver) closeState(ctx context.Context, endedAt *raftpb.SnapshotMetadata) {
 	store := s.store.Load()
 	defer store.Close()
-	damage := s.log.CheckFiles()
-	if damage == nil || endedAt == nil {
+	if endedAt == nil {
+		return
+	}
+	damage := s.scrubLast()
+	if damage == nil {
 		return
 	}
 	s.noteTrouble(fmt.Errorf("saving its state: %w", damage))

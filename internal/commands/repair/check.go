@@ -8,20 +8,46 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 )
 
-// Check compares each shard's replicas at one place in its log. It fails if any replica differs, or could not be hashed.
+// Check compares each shard's replicas at one place in its log. It fails if any replica differs, could not be hashed, or has a damaged file.
 func Check(ctx context.Context, client *adminapi.Client, shards []*topology.Shard, progress io.Writer) error {
 	var problems []error
 	for _, shard := range shards {
 		check, err := compare(ctx, client, shard, "", progress)
-		problems = append(problems, err, problemsOf(check, shard))
+		problems = append(problems, err, problemsOf(check, shard), checkFiles(ctx, client, shard, check))
 	}
 	return errors.Join(problems...)
+}
+
+// checkFiles has each replica that was hashed read all its files.
+func checkFiles(ctx context.Context, client *adminapi.Client, shard *topology.Shard, check replica.Check) error {
+	problems := make([]error, len(shard.Replicas))
+	var reading sync.WaitGroup
+	for i, r := range shard.Replicas {
+		if !wasHashed(check, r) {
+			continue
+		}
+		reading.Go(func() {
+			var status replica.Status
+			if err := client.Get(ctx, r.AdminAddress, replica.StatusOfFiles, &status); err != nil {
+				problems[i] = fmt.Errorf("%s did not read its files: %w", r.ID, err)
+			} else if status.Damage != "" {
+				problems[i] = fmt.Errorf("%s must replace its files, so leave it running and check again: %s", r.ID, status.Damage)
+			}
+		})
+	}
+	reading.Wait()
+	return errors.Join(problems...)
+}
+
+func wasHashed(check replica.Check, r *topology.Replica) bool {
+	return slices.ContainsFunc(check.Replicas, func(h replica.Hash) bool { return h.ID == r.ID && h.Problem == "" })
 }
 
 // Trust settles a difference that no majority can: the replica, and those like it, serve again, and the others are rebuilt from them.
@@ -30,8 +56,7 @@ func Trust(ctx context.Context, client *adminapi.Client, trusted *topology.Repli
 	if err != nil {
 		return err
 	}
-	hashed := slices.ContainsFunc(check.Replicas, func(r replica.Hash) bool { return r.ID == trusted.ID && r.Problem == "" })
-	if !hashed || slices.Contains(check.Differing, trusted.ID) {
+	if !wasHashed(check, trusted) || slices.Contains(check.Differing, trusted.ID) {
 		return fmt.Errorf("%s cannot be trusted while it is down, or while other replicas are backed against it: %w", trusted.ID, problemsOf(check, trusted.Shard))
 	}
 	if _, _, err := AwaitLeader(ctx, client, trusted.Shard); err != nil { // leadership may have to pass to it

@@ -65,6 +65,11 @@ func OpenPace(o Options) (Pace, error) {
 // Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
 func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
 
+// Take counts bytes that were read in the background, and returns how long their reader should now wait.
+func (p Pace) Take(bytes int) time.Duration {
+	return max(p.bucket.take(time.Now(), bytes), p.bucket.operate(time.Now(), operationsOf(bytes)))
+}
+
 // Saturated reports whether the disk has lately been given more than it could take.
 func (p Pace) Saturated() bool { return p.bucket.capacity.Load() > 0 }
 

@@ -3,10 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
-	"path/filepath"
-	"slices"
 	"syscall"
 
 	"example.com/keyspace.git/internal/replica/disk"
@@ -36,40 +33,6 @@ func (l *Log) CheckRoom() error {
 
 // Refused returns the size of a write that failed while the log was not proven, or 0. See Options.RoomBytes.
 func (l *Log) Refused() int64 { return l.refused.Load() }
-
-// CheckFiles returns an error if the log could not be opened again, because a file has gone or
-// was found damaged. The log still takes writes. Reclaim, a newer snapshot and Truncate replace such files.
-func (l *Log) CheckFiles() error {
-	l.view.Lock()
-	needed := l.filesLocked()
-	l.view.Unlock()
-	names, err := l.dir.fs.List(l.dir.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil // which says nothing of the files
-	}
-	l.view.Lock()
-	defer l.view.Unlock()
-	for _, name := range l.filesLocked() {
-		if slices.Contains(needed, name) && !slices.Contains(names, name) {
-			return corrupt(filepath.Join(l.dir.path, name), 0, "the file is missing")
-		}
-	}
-	if spoilt := l.view.spoilt; spoilt.number >= l.view.segments[0].number {
-		return spoilt.err
-	}
-	return l.view.snapshot.damage
-}
-
-// needsSnapshotAgain reports whether saving the newest snapshot once more would replace a lost file: its own, or the tail's.
-func (l *Log) needsSnapshotAgain() bool {
-	v := &l.view
-	v.Lock()
-	snapshot, tail := v.manifest.snapshot.index, v.segments[len(v.segments)-1].number
-	damaged := v.snapshot.damage != nil
-	v.Unlock()
-	names, err := l.dir.fs.List(l.dir.path)
-	return damaged || err == nil && (!slices.Contains(names, fileName(snapshot, snapshotSuffix)) || !slices.Contains(names, fileName(tail, segmentSuffix)))
-}
 
 // cacheAfter reads the entries that no state will hold until they commit, so that they outlast their file. Only Open calls it.
 func (l *Log) cacheAfter(commit uint64) {
@@ -111,33 +74,4 @@ func (l *Log) reclaim() error {
 	}
 	l.lock, lock = lock, l.lock
 	return lock.Close()
-}
-
-// noteSnapshotDamage returns err. If that shows a snapshot's file to be of no use, CheckFiles reports it until a newer one is saved.
-func (l *Log) noteSnapshotDamage(index uint64, err error) error {
-	if errors.Is(err, ErrCorrupt) || isUnreadable(err) {
-		l.view.Lock()
-		defer l.view.Unlock()
-		if l.view.manifest.snapshot.index == index {
-			l.view.snapshot.damage = err
-		}
-	}
-	return err
-}
-
-type spoiltSegment struct {
-	number uint64
-	err    error
-}
-
-// noteSegmentDamage returns err. If that shows a segment to be damaged, CheckFiles reports it until it is truncated.
-func (l *Log) noteSegmentDamage(number uint64, err error) error {
-	if errors.Is(err, ErrCorrupt) || isUnreadable(err) {
-		l.view.Lock()
-		defer l.view.Unlock()
-		if number > l.view.spoilt.number {
-			l.view.spoilt = spoiltSegment{number, err}
-		}
-	}
-	return err
 }
