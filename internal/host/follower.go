@@ -32,22 +32,23 @@ type follower struct {
 	share     atomic.Pointer[replica.Share]
 	callers   *tenure.Callers
 	installed installation
-	heard     atomic.Uint64 // the revision of any file that it has followed since its machine's; see hearsay.go
 
 	mu       sync.Mutex
-	seen     os.FileInfo // of the file that latest came from
+	seen     os.FileInfo // of the machine's file, when it was last read
 	latest   *topology.Cluster
+	heard    uint64 // the revision of latest, if that came from another machine; see hearsay.go
 	priority share.Priority
 }
 
-func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
-	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: tenure.NewCallers(s.cluster, stopGrace)}
+// start takes up the site's file.
+func (f *follower) start() (err error) {
+	s := f.site
+	f.seen, f.latest, f.callers = s.readAfter, s.cluster, tenure.NewCallers(s.cluster, stopGrace)
 	s.cluster.Kin.SetLineage(s.Lineage.ID)
 	f.giveWay(s.cluster)
-	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
 	f.takeShare(s.cluster)
-	return f, err
+	return err
 }
 
 func (f *follower) run(ctx context.Context) {
@@ -75,17 +76,19 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	lineage, _, err := f.site.dir.position()
+	lineage, revision, err := f.site.dir.position()
 	if err != nil {
 		return nil, err
 	}
+	if f.seen = info; revision < f.heard && lineage == f.site.cluster.Kin.Lineage() {
+		return f.latest, nil
+	}
 	f.site.cluster.Kin.SetLineage(lineage)
 	f.site.cluster.Follow(latest)
-	f.heard.Store(0)
 	f.takeShare(latest)
 	f.giveWay(latest)
 	f.callers.Follow(latest)
-	f.seen, f.latest = info, latest
+	f.latest, f.heard = latest, 0
 	return latest, nil
 }
 
@@ -140,12 +143,20 @@ func settings(c *topology.Cluster, p topology.Process) string {
 	if r == nil {
 		return ""
 	}
-	parts := []any{r.AdminAddress, r.Class, c.WatchProgressInterval, c.MaxRequestBytes}
+	parts := []any{r.AdminAddress, r.Class, c.WatchProgressInterval, c.MaxRequestBytes, layoutOf(c, r)}
 	for _, port := range r.Ports {
 		parts = append(parts, port.Address)
+	}
+	return fmt.Sprintln(parts...)
+}
+
+// layoutOf spells out the shards and stripes behind each of a router's ports.
+func layoutOf(c *topology.Cluster, r *topology.Router) string {
+	var parts []any
+	for i, port := range r.Ports {
 		for _, shard := range c.Shards {
 			if port.Serves(shard) {
-				parts = append(parts, shard.Name, shard.Class, shard.Split, shard.Edition)
+				parts = append(parts, i, shard.Name, shard.Class, shard.Split, shard.Edition)
 				for _, spare := range shard.Spares {
 					parts = append(parts, spare.Name)
 				}

@@ -1,49 +1,75 @@
 package replica
 
 import (
-	"errors"
+	"fmt"
+	"slices"
 	"sync/atomic"
 
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-var errStaleMap = errors.New("the caller's cluster file gives this shard keys that it does not own: use cluster.yaml from a machine's directory")
+var errStaleMap = fmt.Errorf("%w: use cluster.yaml from a machine's directory", shardapi.ErrOldLayout)
 
-// A claim is the keys that a connection's router would send to this shard. A router
-// that claims too much has an old map, and none of its requests may be answered:
-// even a wide range that names no moved key would look whole without being so.
+// A claim is the keys that a connection's router would send to this shard, and the layout by which it would. None of
+// its requests may be answered if either is old: a wide range, a lease's keys or a revision would look whole without being so.
 //
-// A split narrows the state's ownership first, then deletes the old copy, and lifts its fence last.
+// The state judges, since a replica's file may be as old as the router's. A split fences the keys off before another shard serves them.
+// It then narrows the ownership, deletes the old copy, and lifts the fence last. A change of stripes switches in one entry.
 // So a read is checked after it is built, and a write as it joins the leader's queue.
 type claim struct {
-	keys   shardapi.Ownership
+	keys   *shardapi.Ownership                // nil if it will name none
+	layout *shardapi.Layout                   // nil unless it is a router's
 	passed atomic.Pointer[shardapi.Ownership] // the state's, at the last check
 }
 
-// honours reports whether the shard owns all that a router claims.
+// honours reports whether the shard is as a router takes it to be.
 func (c *core) honours(cl *claim) bool {
-	owned := c.store.Load().Stats().Owned
-	if cl == nil || owned == nil || owned == cl.passed.Load() {
+	if cl == nil {
 		return true
 	}
-	if !owned.Includes(cl.keys) {
+	stats := c.store.Load().Stats()
+	return cl.isWithin(stats.Owned) && (cl.layout == nil || cl.hasFollowed(&stats))
+}
+
+func (cl *claim) isWithin(owned *shardapi.Ownership) bool {
+	if cl.keys == nil || owned == nil || owned == cl.passed.Load() {
+		return true
+	}
+	if !owned.Includes(*cl.keys) {
 		return false
 	}
 	cl.passed.Store(owned)
 	return true
 }
 
-// admitRouter returns the claim in a router's Hello, unless that is too wide. A replica that compares hashes makes none.
-func (c *core) admitRouter(text string) (*claim, error) {
-	if text == "" {
-		return nil, nil
+// hasFollowed reports whether the router knows the stripes that serve, and any split that has fenced off some of its keys.
+func (cl *claim) hasFollowed(stats *state.Stats) bool {
+	return stats.Edition.Number <= cl.layout.Edition && !slices.ContainsFunc(stats.MoveState.Fences, func(f shardapi.Fence) bool {
+		return f.Level == shardapi.Leaving && cl.keys != nil && cl.keys.Overlaps(f.Keys) && !cl.layout.Leaving.Overlaps(f.Keys)
+	})
+}
+
+// admitRouter returns the claim in a router's Hello, unless that is old. A replica that compares hashes makes an empty one.
+func (c *core) admitRouter(h link.Hello) (*claim, error) {
+	cl := &claim{}
+	if h.Claim != "" {
+		keys, err := shardapi.ParseOwnership([]byte(h.Claim))
+		if cl.keys = &keys; err != nil {
+			return nil, err
+		}
 	}
-	keys, err := shardapi.ParseOwnership([]byte(text))
-	cl := &claim{keys: keys}
-	if err == nil && !c.honours(cl) {
-		err = errStaleMap
+	if h.Layout != "" {
+		layout, err := shardapi.ParseLayout([]byte(h.Layout))
+		if cl.layout = &layout; err != nil {
+			return nil, err
+		}
 	}
-	return cl, err
+	if !c.honours(cl) {
+		return nil, errStaleMap
+	}
+	return cl, nil
 }
 
 // noteElectorLocked takes the keys that a peer's file gives the shard, when it answers a call for votes.

@@ -2,11 +2,14 @@ package replica_test
 
 import (
 	"context"
+	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -65,5 +68,52 @@ func TestARouterWithAnOldMapIsServedNothing(t *testing.T) {
 	reply := current.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: everything, Linearizable: true})
 	if page, err := shardapi.ParsePage(reply.Body); err != nil || page.Count != 0 {
 		t.Errorf("the shard holds %d keys (%v), want none", page.Count, err)
+	}
+}
+
+// outdating is the Tenure of a router that only notes a refusal of its layout.
+type outdating struct{ atomic.Bool }
+
+func (*outdating) Name() string               { return "" }
+func (*outdating) Refused(error)              {}
+func (o *outdating) Outdate()                 { o.Store(true) }
+func (*outdating) Await(context.Context) bool { return true }
+
+// Once the fence is up, another shard may store the keys' writes, which this one's revision would pass over.
+func TestOnlyARouterThatKnowsOfASplitIsServedBehindItsFence(t *testing.T) {
+	s := startShard(t, 1<<30)
+	copying, err := s.cluster.BeginSplit(topology.NewShard{Name: "sales", Prefix: "/sales/"})
+	s.must(err)
+	for i, r := range copying.Default().Replicas {
+		r.Address = s.replicas()[i].Address
+	}
+	router := func(file *topology.Cluster) (progresses func() bool, tenure *outdating) {
+		tenure = &outdating{}
+		client := shardclient.New(shardclient.Options{Cluster: file, Shard: file.Default(), Tenure: tenure, Log: s.logger("router")})
+		t.Cleanup(client.Close)
+		return func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			none := shardapi.ChangesRequest{From: math.MaxInt64}.Append(nil)
+			return client.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: none, Linearizable: true}).Code == shardapi.OK
+		}, tenure
+	}
+	old, oldTenure := router(s.cluster)
+	current, currentTenure := router(copying)
+	s.await("progress before the fence", old)
+
+	source := livecopy.Connect(copying, copying.Default(), nil)
+	defer source.Client.Close()
+	_, err = livecopy.TakeOver(t.Context(), source)
+	s.must(err)
+	for _, keys := range []shardapi.KeyRange{{Start: []byte("/sales"), End: []byte("/sales\x00")}, {Start: []byte("/sales/"), End: []byte("/sales0")}} {
+		s.must(source.Step(t.Context(), shardapi.Step{Op: shardapi.OpFence, Body: shardapi.Fence{Keys: keys, Level: shardapi.Leaving}.Append(nil)}))
+	}
+	if old() {
+		t.Fatal("a router that knows nothing of the split was told the revision")
+	}
+	s.await("that router to hear that its layout is old", oldTenure.Load)
+	if s.await("progress behind the fence", current); currentTenure.Load() {
+		t.Error("a router that knows of the split was turned away")
 	}
 }

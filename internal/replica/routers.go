@@ -207,9 +207,13 @@ func (c *core) sendBeaconsLocked(all bool) {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() && c.sharesFeeds() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)
 		}
-		if all || r.beaconDue(r.conn.ReceivedBytes(), now) {
+		switch {
+		case !all && !r.beaconDue(r.conn.ReceivedBytes(), now):
+		case c.honours(r.claim):
 			r.queueBeacon(beacon)
 			r.conn.Flush()
+		default:
+			r.conn.Close() // it dials again, and is told why
 		}
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
@@ -12,40 +12,38 @@ import (
 const unservedRestsAfter = 5 * time.Second
 
 // unserved has the shards that no port serves, and in which a router has had to reach a part of a lease. Each has only a client.
+// A router is not restarted for a change to one of them, so it goes by the latest file.
 type unserved struct {
 	mu     sync.Mutex
-	shards map[*topology.Shard]*shard
+	shards map[string]*shard
 }
 
-// reach returns a way to any shard, or nil if the router's file has none of that name.
+// reach returns a way to any shard, or nil if the router knows none of that name.
 func (r *router) reach(name string) *shard {
-	planned := r.cluster.Shard(name)
-	if s := r.shards[planned]; s != nil {
+	if s := r.shards[r.cluster.Shard(name)]; s != nil {
 		return s
 	}
-	if planned == nil { // a split has added it
-		planned = r.cluster.Latest().Shard(name)
-	}
-	if planned == nil {
-		return nil
-	}
-	return r.reachUnserved(planned)
+	return r.reachUnserved(name)
 }
 
 // reachUnserved is apart from reach, since its large frame would grow the stack of every keep-alive.
-func (r *router) reachUnserved(planned *topology.Shard) *shard {
+func (r *router) reachUnserved(name string) *shard {
 	u := &r.unserved
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.shards == nil {
-		u.shards = map[*topology.Shard]*shard{}
+	planned, before := r.cluster.Latest().Shard(name), u.shards[name]
+	if planned == nil || before != nil && before.Shard == planned {
+		return before
 	}
-	if u.shards[planned] == nil {
-		u.shards[planned] = &shard{Shard: planned, router: r, client: shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: planned, Tenure: r.tenure, Trust: r.trust, Log: r.log.With("shard", planned.Name), RestAfter: unservedRestsAfter, Keyless: true,
-		})}
+	if before != nil {
+		time.AfterFunc(2*session.MaxWait, before.client.Close) // when its calls have ended
+	} else if u.shards == nil {
+		u.shards = map[string]*shard{}
 	}
-	return u.shards[planned]
+	u.shards[name] = &shard{Shard: planned, router: r, client: shardclient.New(shardclient.Options{
+		Cluster: r.cluster, Shard: planned, Tenure: r.tenure, Trust: r.trust, Log: r.log.With("shard", name), RestAfter: unservedRestsAfter, Keyless: true,
+	})}
+	return u.shards[name]
 }
 
 func (u *unserved) close() {

@@ -31,3 +31,15 @@ func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 	}
 	return o
 }
+
+// Layout returns what the file says of the changes to a shard.
+func (c *Cluster) Layout(s *Shard) (l shardapi.Layout) {
+	whole := s.Served()
+	if l.Edition = whole.Edition.Number; whole.Spares != nil {
+		l.Edition = whole.Spares[0].Edition.Number
+	}
+	if c.cutover != nil && c.cutover.to.From == whole {
+		l.Leaving = c.Ownership(c.cutover.to)
+	}
+	return l
+}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -42,6 +43,8 @@ type Router struct {
 	running context.Context
 	end     context.CancelCauseFunc
 
+	outdated atomic.Bool
+
 	mu               sync.Mutex
 	tickedAt, wokeAt time.Time
 }
@@ -49,7 +52,10 @@ type Router struct {
 // ErrDropped is the cause with which a router's context ends.
 var ErrDropped = errors.New("the cluster no longer has this router")
 
-// NewRouter also returns a context that ends if the router is dropped.
+// ErrOutdated is the cause with which it ends if the router is to begin again from a later file.
+var ErrOutdated = errors.New("this router has missed a change of layout")
+
+// NewRouter also returns a context that ends with one of those.
 func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Process) (*Router, context.Context) {
 	r := &Router{name: fmt.Sprintf(nameFormat, file.Generation, self.ID, self.Machine.Name), lineage: file.Kin.Lineage, tickedAt: time.Now()}
 	r.running, r.end = context.WithCancelCause(ctx)
@@ -82,6 +88,15 @@ func (r *Router) Refused(err error) {
 		r.end(ErrDropped)
 	}
 }
+
+// Outdate implements shardclient.Tenure.
+func (r *Router) Outdate() { r.outdated.Store(true) }
+
+// IsOutdated reports whether a replica has turned the router away for its layout.
+func (r *Router) IsOutdated() bool { return r.outdated.Load() }
+
+// GiveWay ends the router, so that it can begin again.
+func (r *Router) GiveWay() { r.end(ErrOutdated) }
 
 // Await implements shardclient.Tenure. A router that is stopping for another reason still finishes its calls.
 func (r *Router) Await(ctx context.Context) bool {

@@ -51,6 +51,8 @@ type Hello struct {
 	FromAddress string
 	// Claim is the encoded shardapi.Ownership that the dialer takes the shard to have.
 	Claim string
+	// Layout is a router's encoded shardapi.Layout. Other dialers have none, nor has a build that speaks only cluster version 9.
+	Layout string
 	// Version is the newest that both ends speak. Accept fills it in.
 	Version version.Number
 }
@@ -60,7 +62,8 @@ func (h Hello) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, magic), uint64(version.Newest)), uint64(version.Oldest))
 	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
 	b = codec.AppendBytes(codec.AppendBytes(b, h.FromAddress), h.Claim)
-	return codec.AppendUint(append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose)), h.Lineage)
+	b = codec.AppendUint(append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose)), h.Lineage)
+	return codec.AppendBytes(b, h.Layout)
 }
 
 func parseHello(b []byte) (Hello, error) {
@@ -78,6 +81,9 @@ func parseHello(b []byte) (Hello, error) {
 	}
 	h := Hello{Version: common, Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
 	h.To, h.From, h.Purpose, h.Lineage = r.Uint(), r.Uint(), Purpose(r.Byte()), r.Uint()
+	if r.Len() > 0 {
+		h.Layout = string(r.Bytes())
+	}
 	return h, r.Err()
 }
 

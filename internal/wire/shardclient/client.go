@@ -175,6 +175,9 @@ func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 	if !c.options.Keyless {
 		hello.Claim = string(cluster.Ownership(shard).Append(nil))
 	}
+	if c.options.Tenure != nil {
+		hello.Layout = string(cluster.Layout(shard).Append(nil))
+	}
 	return hello
 }
 

@@ -3,10 +3,12 @@ package shardclient
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // followMembersLocked gives the Client a connection to each of the shard's present members that it needs, and to no other. The Client must be awake.
@@ -43,6 +45,9 @@ func (c *Client) connect(r *replica) {
 	refused := func(err error) {
 		c.options.Log.Error("cannot connect to a replica", "replica", r.member.ID, "error", err)
 		c.tenure().Refused(err)
+		if !c.options.Keyless && strings.Contains(err.Error(), shardapi.ErrOldLayout.Error()) {
+			c.tenure().Outdate()
+		}
 	}
 	c.links.Go(func() {
 		hello := func() link.Hello { return c.hello(r, link.Writes) }

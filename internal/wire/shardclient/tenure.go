@@ -11,6 +11,8 @@ type Tenure interface {
 	Name() string
 	// Refused takes a replica's reason for turning the router away.
 	Refused(error)
+	// Outdate notes that a shard which the router serves has turned it away for its layout.
+	Outdate()
 	// Await reports whether the router may open a connection for reads. It waits while that is in doubt.
 	Await(context.Context) bool
 }
@@ -20,6 +22,7 @@ type nameless struct{}
 
 func (nameless) Name() string               { return "" }
 func (nameless) Refused(error)              {}
+func (nameless) Outdate()                   {}
 func (nameless) Await(context.Context) bool { return true }
 
 func (c *Client) tenure() Tenure { return cmp.Or[Tenure](c.options.Tenure, nameless{}) }
