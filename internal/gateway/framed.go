@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -27,7 +28,7 @@ type framed struct {
 	claimed room.Claim
 	stream  *h2.Stream
 	watched func() // or nil
-	left    atomic.Bool
+	leave   context.CancelFunc
 
 	sent   time.Time
 	status int // once the answer has begun
@@ -57,6 +58,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		return h2.Refusal{RetryAfter: apicall.RetryAfter()}
 	}
 	f.way, f.head.Fields = f, slices.Clone(head.Fields)
+	f.ctx, f.leave = context.WithCancel(context.Background())
 	return f
 }
 
@@ -83,7 +85,7 @@ func (f *framed) Arrived(stream *h2.Stream, body []byte) {
 func (f *framed) Sent(bytes int) { f.relay.Load().Widen(bytes) }
 
 func (f *framed) Gone() {
-	f.left.Store(true)
+	f.leave()
 	if relay := f.relay.Load(); relay != nil {
 		relay.Cancel()
 	}
@@ -97,12 +99,10 @@ func (f *framed) Released() {
 
 func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a.Body) }
 
-func (f *framed) abandoned() bool { return f.left.Load() }
-
 func (f *framed) forward() {
 	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f}
 	f.sent = time.Now()
-	if f.relay.Store(relay); f.left.Load() {
+	if f.relay.Store(relay); f.abandoned() {
 		relay.Cancel()
 	}
 	f.apiservers.Start(relay)

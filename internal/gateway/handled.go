@@ -23,7 +23,7 @@ type handled struct {
 func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	r := &handled{in: in, verdict: make(chan *apicall.Answer, 1)}
 	r.sort(h, front.PeerOf(in.Context()), in.Method, in.URL.Path, in.URL.RawQuery, in.Header.Get("Authorization"))
-	r.way = r
+	r.way, r.ctx = r, in.Context()
 	fields := h2.FieldsOf(in.Header)
 	r.introduce(fields)
 	switch claim := r.fullClaim(fields); {
@@ -39,7 +39,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 			ctx, cancel := context.WithCancel(in.Context())
 			defer cancel()
 			defer h.watches.begin(cancel)()
-			r.in = in.WithContext(ctx)
+			r.in, r.ctx = in.WithContext(ctx), ctx
 		}
 		if failure := r.holdBody(w); failure != nil {
 			r.refuse(rejected, apicall.Failure(failure))
@@ -61,5 +61,3 @@ func (r *handled) reply(a apicall.Answer) {
 }
 
 func (r *handled) forward() { r.verdict <- nil }
-
-func (r *handled) abandoned() bool { return r.in.Context().Err() != nil }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -28,6 +29,7 @@ type request struct {
 	began               time.Time
 
 	way      way
+	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
 	writable bool       // directly, as far as its head tells
 	body     []byte     // once it is held
@@ -39,8 +41,6 @@ type way interface {
 	// reply may not keep the answer's fields or body.
 	reply(apicall.Answer)
 	forward()
-	// abandoned reports whether the caller has left.
-	abandoned() bool
 }
 
 func (r *request) sort(h *handler, peer *front.Peer, method, path, query, authorization string) {
@@ -51,6 +51,8 @@ func (r *request) sort(h *handler, peer *front.Peer, method, path, query, author
 func (r *request) unauthorized() bool {
 	return r.peer.Fault != nil && r.caller.ID == 0 || r.peer.User != nil && r.began.After(r.peer.User.Until)
 }
+
+func (r *request) abandoned() bool { return r.ctx.Err() != nil }
 
 func (r *request) renews() bool { return r.Kind == apicall.Lease && r.method != http.MethodGet }
 
@@ -97,7 +99,7 @@ func (r *request) proceed() {
 }
 
 func (r *request) seated(turn *gate.Turn) {
-	if r.turn = turn; turn == nil || r.way.abandoned() {
+	if r.turn = turn; turn == nil || r.abandoned() {
 		r.refuse(shed, apicall.Shed())
 		turn.Leave(false)
 		return
@@ -114,7 +116,7 @@ func (r *request) send() {
 	case !r.writable:
 		r.way.forward()
 	case r.direct.Clears(r.write):
-		r.direct.Write(r.write, r.body, r.written)
+		r.direct.Write(r.ctx, r.write, r.body, r.written)
 	default:
 		r.written(direct.Declined, apicall.Answer{})
 	}
@@ -165,7 +167,7 @@ func (r *request) unanswered(err error, reads bool) apicall.Answer {
 		r.metrics.count(r.Kind, unsent)
 		return apicall.Failure(apierrors.NewServiceUnavailable("the gateway has no apiserver for the request, and its log says why")).WithRetryAfter()
 	}
-	if !r.way.abandoned() {
+	if !r.abandoned() {
 		r.metrics.count(r.Kind, lost)
 	}
 	answer := apicall.Failure(apierrors.NewTimeoutError("the gateway lost the apiserver's answer, so the request may have been applied", 0))

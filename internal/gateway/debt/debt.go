@@ -28,6 +28,9 @@ func (d *Debt) Settle() {
 	d.owed.Add(-1)
 }
 
+// Forgive counts a request whose caller has left. That says nothing of the server, so its silence goes on.
+func (d *Debt) Forgive() { d.owed.Add(-1) }
+
 // Owed returns how many answers are owed.
 func (d *Debt) Owed() int32 { return d.owed.Load() }
 

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -24,6 +25,7 @@ const (
 // A write is a request on its way through the store.
 type write struct {
 	Request
+	ctx   context.Context
 	table *table
 	body  []byte
 	done  func(Outcome, apicall.Answer)
@@ -34,34 +36,31 @@ type write struct {
 }
 
 // Write serves a request that Takes has taken, and never waits. It calls done once, which must not wait either. The answer is lent, and only for Answered.
-func (d *Writer) Write(r Request, body []byte, done func(Outcome, apicall.Answer)) {
-	w := &write{Request: r, table: d.tables[r.op.Resource()], body: body, done: done}
-	if 0 < r.timeout && r.timeout < store.Timeout {
-		w.done = within(r.timeout, done)
+//
+// When ctx ends or the request's timeout passes, its calls to the store are canceled, and then it is Lost. So a later read settles it.
+func (d *Writer) Write(ctx context.Context, r Request, body []byte, done func(Outcome, apicall.Answer)) {
+	w := &write{Request: r, ctx: ctx, table: d.tables[r.op.Resource()], body: body, done: done}
+	if r.timeout > 0 {
+		var release context.CancelFunc
+		w.ctx, release = context.WithTimeout(ctx, r.timeout)
+		w.done = func(outcome Outcome, answer apicall.Answer) {
+			release()
+			done(outcome, answer)
+		}
 	}
 	if r.op.Creates() {
 		w.swap(store.Copy{})
 		return
 	}
 	if w.key = w.table.key(r.namespace, r.name); r.op == clearance.GetLease {
-		w.table.shard.Read(w.key, w.read)
+		w.table.shard.Read(w.ctx, w.key, w.read)
 		return
 	}
 	var old store.Copy
 	if old, w.remembered = w.table.copies.take(w.key); w.remembered {
 		w.swap(old)
 	} else {
-		w.table.shard.Peek(w.key, w.peeked)
-	}
-}
-
-// within ends a request as Lost if it is not done in time, as an apiserver would.
-func within(timeout time.Duration, done func(Outcome, apicall.Answer)) func(Outcome, apicall.Answer) {
-	late := time.AfterFunc(timeout, func() { done(Lost, apicall.Answer{}) })
-	return func(outcome Outcome, answer apicall.Answer) {
-		if late.Stop() {
-			done(outcome, answer)
-		}
+		w.table.shard.Peek(w.ctx, w.key, w.peeked)
 	}
 }
 
@@ -98,9 +97,9 @@ func (w *write) swap(old store.Copy) {
 		w.key = w.table.key(w.namespace, w.result.Name)
 	}
 	if w.op == clearance.UpdateLease {
-		w.table.shard.SwapUrgently(w.key, old.Revision, w.result.Value, w.settle)
+		w.table.shard.SwapUrgently(w.ctx, w.key, old.Revision, w.result.Value, w.settle)
 	} else {
-		w.table.shard.Swap(w.key, old.Revision, w.result.Value, w.settle)
+		w.table.shard.Swap(w.ctx, w.key, old.Revision, w.result.Value, w.settle)
 	}
 }
 
@@ -108,9 +107,11 @@ func (w *write) settle(revision int64, err error) {
 	switch {
 	case revision > 0:
 		w.reply(revision)
+	case w.ctx.Err() != nil:
+		w.done(Lost, apicall.Answer{})
 	case err == nil && w.remembered:
 		w.remembered = false
-		w.table.shard.Peek(w.key, w.peeked)
+		w.table.shard.Peek(w.ctx, w.key, w.peeked)
 	case errors.Is(err, store.ErrBusy) && w.op.Resource() == clearance.Events:
 		w.done(Shed, apicall.Answer{})
 	case !store.InDoubt(err):

@@ -35,7 +35,7 @@ func (s *Stream) receiveLocked(data []byte, used int, last bool) error {
 	if s.taker == nil {
 		s.resumeLocked()
 	} else if last {
-		s.conn.due, in.unread = append(s.conn.due, notice{stream: s, arrived: true, body: in.unread}), nil
+		s.conn.arrivals, in.unread = append(s.conn.arrivals, notice{stream: s, arrived: true, body: in.unread}), nil
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ type Conn struct {
 	streams            map[uint32]*Stream // until their handlers or takers have finished, even if they are reset
 	lastID             uint32
 	leaving, lingering bool // GOAWAY has been sent, and the last answer
-	due                []notice
+	due, arrivals      []notice
 	holding            atomic.Bool // a Refusal
 
 	watchdog *time.Timer
@@ -90,7 +90,9 @@ func (c *Conn) Turn(buffer []byte) (open bool) {
 	if failure, broken := errors.AsType[http2.ConnectionError](err); broken {
 		queued(c.framer.WriteGoAway(c.lastID, http2.ErrCode(failure), nil))
 	}
-	c.settleLocked()
+	if c.settleLocked(); err == nil {
+		c.announceLocked()
+	}
 	return err == nil
 }
 

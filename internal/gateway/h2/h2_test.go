@@ -248,6 +248,16 @@ func TestFramesGetTheirAnswers(t *testing.T) {
 			r.send(1, true, "a")
 			r.expect("1 429")
 		},
+		"a request that comes with its reset is dropped": func(r *raw) {
+			var both bytes.Buffer
+			held := &raw{Framer: http2.NewFramer(&both, nil)}
+			held.post(1, "/taken", true)
+			check(r.t, held.WriteRSTStream(1, http2.ErrCodeCancel))
+			_, err := both.WriteTo(r.socket)
+			check(r.t, err)
+			r.post(3, "/taken", true)
+			r.expect("3 200")
+		},
 		"bad headers fail only their request": func(r *raw) {
 			id := uint32(1)
 			for _, header := range []string{"upgrade websocket", "connection close", "te gzip", "Capital a", "content-length -1", "content-length 1", "a \r\n", ":path /"} {

@@ -18,9 +18,10 @@ type Stream struct {
 	credit int64
 	in     inbound
 
-	taker    Taker
-	unsent   []byte
-	finished bool // the taker has given all of its answer
+	taker     Taker
+	announced bool // by Arrived
+	unsent    []byte
+	finished  bool // the taker has given all of its answer
 
 	handler *handler
 }

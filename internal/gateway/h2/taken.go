@@ -60,6 +60,18 @@ type notice struct {
 	sent                    int
 }
 
+// announceLocked makes the arrivals due. They wait for the end of a turn: a request that a bad link has held up is followed
+// by its reset, and nothing should be done for it.
+func (c *Conn) announceLocked() {
+	for _, n := range c.arrivals {
+		if n.stream.err == nil {
+			n.stream.announced, c.due = true, append(c.due, n)
+		}
+	}
+	clear(c.arrivals)
+	c.arrivals = c.arrivals[:0]
+}
+
 func (c *Conn) unlock() {
 	var few [2]notice
 	due := append(few[:0], c.due...)
@@ -142,7 +154,7 @@ func (s *Stream) sendLocked(data []byte) (rest []byte) {
 
 // abandonLocked tells the taker that its stream has ended early.
 func (s *Stream) abandonLocked() {
-	if s.unsent = nil; s.finished || !s.in.ended {
+	if s.unsent = nil; s.finished || !s.announced {
 		s.releaseLocked()
 	} else {
 		s.conn.due = append(s.conn.due, notice{stream: s, gone: true})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,6 +29,7 @@ const (
 type router struct {
 	conn atomic.Pointer[rpc.Conn] // nil while there is none
 	debt.Debt
+	testing atomic.Bool
 }
 
 // keepOpen replaces the connection whenever it has ended.
@@ -49,16 +51,45 @@ func (r *router) keepOpen(ctx context.Context, address string, config *tls.Confi
 	}
 }
 
-func (r *router) call(conn *rpc.Conn, method string, request []byte, done func(reply []byte, err error)) {
+// call cancels the call when ctx ends, and only then tells done. So the router never takes the gateway to wait for a write that it has reported as lost.
+func (r *router) call(ctx context.Context, conn *rpc.Conn, method string, request []byte, done func(reply []byte, err error)) {
+	if ctx.Err() != nil {
+		done(nil, ErrUnapplied)
+		return
+	}
+	var id atomic.Uint32
+	cancel := func() {
+		if id := id.Load(); id != 0 {
+			conn.Cancel(id)
+		}
+	}
+	stillWanted := context.AfterFunc(ctx, cancel)
 	r.Add()
-	if !conn.Go(method, request, Timeout, func(reply []byte, failure *status.Status) {
-		if r.Settle(); failure.Code() == codes.DeadlineExceeded {
+	id.Store(conn.Begin(method, request, Timeout, func(reply []byte, failure *status.Status) {
+		if !stillWanted() && failure.Code() == codes.Canceled {
+			r.test(conn)
+			r.Forgive()
+		} else {
+			r.Settle()
+		}
+		if failure.Code() == codes.DeadlineExceeded {
 			conn.Close()
 		}
 		done(reply, errorOf(failure))
-	}) {
-		r.Settle()
+	}))
+	if id.Load() == 0 {
+		stillWanted()
+		r.Forgive()
 		done(nil, ErrUnapplied)
+	} else if ctx.Err() != nil { // perhaps before the ID was known
+		cancel()
+	}
+}
+
+// test keeps a router owing one answer in place of the calls that were canceled. Otherwise a frozen one would look idle.
+func (r *router) test(conn *rpc.Conn) {
+	if !r.testing.Swap(true) {
+		r.call(context.Background(), conn, pb.KV_Range_FullMethodName, rangeOf("health", true), func([]byte, error) { r.testing.Store(false) })
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package store makes kube-apiserver's calls to one shard, through its routers' ports. So the gateway's writes
-// meet the same rules, fair queue and budget as an apiserver's. Only an urgentSwap is ever sent twice.
+// meet the same rules, fair queue and budget as an apiserver's. The only write that is ever sent twice is that of SwapUrgently.
 package store
 
 import (
@@ -36,6 +36,7 @@ var (
 )
 
 // A Shard is safe for concurrent use. Its methods that take a function never wait. They call it once, perhaps before they return, and it must not wait either.
+// When their context ends they cancel their calls, send no more, and fail.
 type Shard struct {
 	routers   []router
 	ttl       ttlLeases
@@ -60,13 +61,17 @@ type Copy struct {
 }
 
 // Peek gives done a copy that may be stale.
-func (s *Shard) Peek(key string, done func(Copy, error)) { s.find(rangeOf(key, true), done) }
+func (s *Shard) Peek(ctx context.Context, key string, done func(Copy, error)) {
+	s.find(ctx, rangeOf(key, true), done)
+}
 
 // Read gives done the present copy.
-func (s *Shard) Read(key string, done func(Copy, error)) { s.find(rangeOf(key, false), done) }
+func (s *Shard) Read(ctx context.Context, key string, done func(Copy, error)) {
+	s.find(ctx, rangeOf(key, false), done)
+}
 
-func (s *Shard) find(request []byte, done func(Copy, error)) {
-	s.call(pb.KV_Range_FullMethodName, request, func(reply []byte, err error) {
+func (s *Shard) find(ctx context.Context, request []byte, done func(Copy, error)) {
+	s.ask(ctx, pb.KV_Range_FullMethodName, request, func(reply []byte, err error) {
 		found, _, err := copyIn(reply, err)
 		s.finishers.add(func() { done(found, beforeAnyWrite(err)) })
 	})
@@ -102,27 +107,32 @@ func (s *Shard) SetTTL(seconds int64) { s.ttl.set(seconds) }
 
 // Swap writes a key if it was last written at the expected revision, or for 0 if it is missing.
 // It gives done the write's revision, or 0 if the key was otherwise.
-func (s *Shard) Swap(key string, expected int64, value []byte, done func(revision int64, err error)) {
+func (s *Shard) Swap(ctx context.Context, key string, expected int64, value []byte, done func(revision int64, err error)) {
 	if lease, asking := s.ttl.tryTake(time.Now()); asking == nil {
-		s.swap(key, expected, lease, value, done)
+		s.swap(ctx, key, expected, lease, value, done)
 		return
 	}
 	go func() {
-		if lease, err := s.ttl.take(time.Now()); err != nil {
+		if lease, err := s.ttl.take(ctx, time.Now()); err != nil {
 			done(0, err)
 		} else {
-			s.swap(key, expected, lease, value, done)
+			s.swap(ctx, key, expected, lease, value, done)
 		}
 	}()
 }
 
 var requests = sync.Pool{New: func() any { return new([]byte) }}
 
-func (s *Shard) swap(key string, expected, lease int64, value []byte, done func(int64, error)) {
+func (s *Shard) swap(ctx context.Context, key string, expected, lease int64, value []byte, done func(int64, error)) {
+	via, conn := choose(s.routers)
+	if conn == nil {
+		done(0, ErrUnapplied)
+		return
+	}
 	request := requests.Get().(*[]byte)
 	defer requests.Put(request)
 	*request = appendSwap((*request)[:0], key, expected, lease, value)
-	s.call(pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) {
+	via.call(ctx, conn, pb.KV_Txn_FullMethodName, *request, func(reply []byte, err error) {
 		revision, err := swappedAt(reply, s.ttl.learn(lease, err))
 		s.finishers.add(func() { done(revision, err) })
 	})
@@ -180,19 +190,9 @@ func (s *Shard) askInt(method string, field byte, value int64, replyField byte) 
 	return 0, errNoTTLLease
 }
 
-// call copies the request, and lends done the reply.
-func (s *Shard) call(method string, request []byte, done func(reply []byte, err error)) {
-	r, conn := choose(s.routers)
-	if conn == nil {
-		done(nil, ErrUnapplied)
-		return
-	}
-	r.call(conn, method, request, done)
-}
-
 func (s *Shard) await(method string, request []byte) (reply []byte, err error) {
 	finished := make(chan struct{})
-	s.call(method, request, func(lent []byte, failure error) {
+	s.ask(context.Background(), method, request, func(lent []byte, failure error) {
 		reply, err = bytes.Clone(lent), failure
 		close(finished)
 	})

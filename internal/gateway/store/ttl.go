@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -51,13 +52,18 @@ func (t *ttlLeases) set(seconds int64) {
 }
 
 // take returns the lease for one write, or 0 if writes have none.
-func (t *ttlLeases) take(now time.Time) (id int64, err error) {
+func (t *ttlLeases) take(ctx context.Context, now time.Time) (id int64, err error) {
 	for {
 		id, wait := t.tryTake(now)
 		if wait == nil {
 			return id, nil
 		}
-		if <-wait.done; wait.err != nil {
+		select {
+		case <-ctx.Done():
+			return 0, ErrUnapplied
+		case <-wait.done:
+		}
+		if wait.err != nil {
 			return 0, wait.err
 		}
 	}

@@ -18,7 +18,7 @@ func TestTTLLeasesAreSharedWithinTheirLimits(t *testing.T) {
 			return granted.Add(1), nil
 		}}
 		take := func() int64 {
-			id, _ := leases.take(time.Now())
+			id, _ := leases.take(t.Context(), time.Now())
 			keys[id].Add(1)
 			return id
 		}
@@ -70,11 +70,11 @@ func TestAFloodOutrunsNoSlowGrant(t *testing.T) {
 
 func TestAWriteFailsWithItsGrantAndNeedsNoneWithoutATTL(t *testing.T) {
 	leases := ttlLeases{seconds: 5, grant: func(int64) (int64, error) { return 0, ErrBusy }}
-	if _, err := leases.take(time.Now()); !errors.Is(err, ErrBusy) {
+	if _, err := leases.take(t.Context(), time.Now()); !errors.Is(err, ErrBusy) {
 		t.Error(err)
 	}
 	leases.set(0)
-	if id, err := leases.take(time.Now()); id != 0 || err != nil {
+	if id, err := leases.take(t.Context(), time.Now()); id != 0 || err != nil {
 		t.Error(id, err)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -51,7 +52,7 @@ func TestAnUrgentSwapPassesASilentRouter(t *testing.T) {
 				})
 			})
 			ended := make(chan struct{})
-			shard.SwapUrgently("a", 5, ours.Value, func(revision int64, err error) {
+			shard.SwapUrgently(t.Context(), "a", 5, ours.Value, func(revision int64, err error) {
 				defer close(ended)
 				if revision != c.revision || InDoubt(err) != c.inDoubt {
 					t.Errorf("it ended at revision %d, with %v", revision, err)
@@ -59,6 +60,65 @@ func TestAnUrgentSwapPassesASilentRouter(t *testing.T) {
 			})
 			<-ended
 		})
+	}
+}
+
+func TestBothTriesOfASwapAreCanceledAndTheirRoutersStaySilent(t *testing.T) {
+	swaps := make(chan context.Context, 2)
+	shard := openRouters(t, func(router *rpc.Server) {
+		router.Unary(pb.KV_Txn_FullMethodName, func(call *rpc.Call) { swaps <- call.Context() })
+		router.Unary(pb.KV_Range_FullMethodName, func(*rpc.Call) {})
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	ended, began := make(chan error, 1), time.Now()
+	shard.SwapUrgently(ctx, "a", 5, nil, func(_ int64, err error) { ended <- err })
+	first, second := <-swaps, <-swaps
+	cancel()
+	<-first.Done()
+	<-second.Done()
+	if err := <-ended; !InDoubt(err) || time.Since(began) >= Timeout {
+		t.Errorf("it ended with %v, after %v", err, time.Since(began))
+	}
+	if !shard.routers[0].SilentFor(longSilence) && !shard.routers[1].SilentFor(longSilence) {
+		t.Error("the cancellation counted as an answer")
+	}
+}
+
+func TestASwapWhoseCallerHasLeftWaitsForNoTTLLease(t *testing.T) {
+	shard := openRouters(t, func(router *rpc.Server) { router.Unary(pb.Lease_LeaseGrant_FullMethodName, func(*rpc.Call) {}) })
+	shard.SetTTL(3600)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended, began := make(chan error, 1), time.Now()
+	shard.Swap(ctx, "a", 0, nil, func(_ int64, err error) { ended <- err })
+	cancel()
+	if err := <-ended; err == nil || InDoubt(err) || time.Since(began) >= Timeout {
+		t.Errorf("it ended with %v, after %v", err, time.Since(began))
+	}
+}
+
+func TestReadsAndGrantsPassASilentRouter(t *testing.T) {
+	await := func(read func(context.Context, string, func(Copy, error))) error {
+		ended := make(chan error, 1)
+		read(t.Context(), "a", func(_ Copy, err error) { ended <- err })
+		return <-ended
+	}
+	for name, call := range map[string]func(*Shard) error{
+		"peek":  func(s *Shard) error { return await(s.Peek) },
+		"read":  func(s *Shard) error { return await(s.Read) },
+		"grant": func(s *Shard) error { _, err := s.grant(60); return err },
+	} {
+		var held atomic.Bool
+		answerTheSecond := func(call *rpc.Call) {
+			if held.Swap(true) {
+				call.Reply(etcdwire.AppendInt(nil, 2, 1))
+			}
+		}
+		if err := call(openRouters(t, func(router *rpc.Server) {
+			router.Unary(pb.KV_Range_FullMethodName, answerTheSecond)
+			router.Unary(pb.Lease_LeaseGrant_FullMethodName, answerTheSecond)
+		})); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
 

@@ -102,11 +102,16 @@ func (s *Server) connect(ctx context.Context, config *tls.Config) (net.Conn, err
 
 func (s *Server) dialTwo(ctx context.Context, config *tls.Config) (net.Conn, error) {
 	conn, err := s.dial(ctx, config)
-	if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
+	if err != nil {
+		return nil, err
+	}
+	if conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
 		_ = conn.Close() // nothing was written
 		return nil, fmt.Errorf("%w: %s does not speak HTTP/2", ErrUnsent, s.address)
 	}
-	return conn, err
+	// Otherwise the kernel would go on to send the requests of a connection that was given up, whose callers have had 504.
+	_ = conn.(*tls.Conn).NetConn().(*poll.Socket).Conn.(*net.TCPConn).SetLinger(0) // it fails only if the connection has
+	return conn, nil
 }
 
 // speaking returns a configuration for dialling the apiserver.

@@ -33,6 +33,11 @@ var clientCalls warm.Pool[clientCall]
 // once, with a nil status for success. done must not block, and may call Go.
 // The reply is valid only until done returns.
 func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(reply []byte, st *status.Status)) bool {
+	return c.Begin(method, body, timeout, done) != 0
+}
+
+// Begin is Go, but returns an ID for Cancel, or 0 if nothing was sent.
+func (c *Conn) Begin(method string, body []byte, timeout time.Duration, done func(reply []byte, st *status.Status)) (id uint32) {
 	var deadline time.Time
 	if timeout > 0 {
 		deadline = time.Now().Add(timeout)
@@ -41,7 +46,7 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 	defer c.t.unlock()
 	id, err := c.beginLocked(method, timeout)
 	if err != nil {
-		return false
+		return 0
 	}
 	call := clientCalls.Get()
 	call.done, call.deadline, call.lastMessage = done, deadline, true
@@ -52,7 +57,16 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 	if timeout > 0 {
 		c.wakeByLocked(deadline)
 	}
-	return true
+	return id
+}
+
+// Cancel makes a call fail, unless it has ended. The server hears of that ahead of the answer to any later ping.
+func (c *Conn) Cancel(id uint32) {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	if s := c.t.streams.get(id); s != nil {
+		s.exchange.abortLocked(statusCanceled)
+	}
 }
 
 // answersAhead is how far ahead of the answer that is being read a call is warmed. Answers mostly come in order.
