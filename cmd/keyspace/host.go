@@ -25,6 +25,12 @@ func hostCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			o.Output, o.Argv = cmd.ErrOrStderr(), os.Args
 			o.Init = o.Init || host.MarkedForInit(o.Dir)
+			if saved, found := host.BackupToRestore(o.Dir); found && o.Layout == "" {
+				if err := cmd.Flags().Set("restore", saved); err != nil {
+					return err
+				}
+				joins, self = false, topology.NewMachine{} // a fixed command line may still have the flags by which the machine once joined
+			}
 			if self.Name = o.Machine; joins {
 				o.Join = &self
 			} else if self.Address+self.Zone+self.Runs != "" {
@@ -42,7 +48,7 @@ func hostCommand() *cobra.Command {
 				return err
 			}
 			defer local.Stop()
-			if err := local.RemoveInitMark(); err != nil {
+			if err := local.EndFirstStart(); err != nil {
 				return err
 			}
 			if listener != nil {

@@ -25,6 +25,24 @@ import (
 // alone, so an interrupted founding can be thrown away and done again.
 const foundingMark = "founding"
 
+// restoringMark is the content of the foundingMark in a restore. It is empty otherwise.
+const restoringMark = "restore"
+
+// checkNotHalfFounded keeps what an interrupted founding has left from being served, and an interrupted restore from giving way to an empty cluster.
+func (d dir) checkNotHalfFounded(founds, restores bool) error {
+	switch mark, err := os.ReadFile(d.path(foundingMark)); {
+	case errors.Is(err, fs.ErrNotExist) || restores:
+		return nil
+	case err != nil:
+		return err
+	case string(mark) == restoringMark:
+		return fmt.Errorf("the restore into %s did not finish: repeat it, or use a new directory", d)
+	case !founds:
+		return fmt.Errorf("the first start in %s did not finish: repeat it with --init or --restore, or use a new directory", d)
+	}
+	return nil
+}
+
 // A restored replica takes a core or two for as long as its copy lasts.
 const foundedAtOnce = 4
 
@@ -32,14 +50,18 @@ const foundedAtOnce = 4
 type Founder func(c *topology.Cluster, id, dataDir string) error
 
 // found creates the site's replicas. It is for a directory with no cluster.yaml.
-func (s *site) found(founder Founder) error {
+func (s *site) found(founder Founder, restores bool) error {
 	mark := s.dir.path(foundingMark)
 	if _, err := os.Stat(mark); errors.Is(err, fs.ErrNotExist) {
 		if entries, err := os.ReadDir(s.dir.path("data")); err != nil || len(entries) > 0 {
 			return errors.Join(err, fmt.Errorf("%s holds data but has no cluster.yaml: put that file back, or use a new directory", s.dir))
 		}
 	}
-	if err := s.dir.writeFile(mark, nil); err != nil {
+	var content []byte
+	if restores {
+		content = []byte(restoringMark)
+	}
+	if err := s.dir.writeFile(mark, content); err != nil {
 		return err
 	}
 	// The folder itself stays, since it may be a disk of its own.

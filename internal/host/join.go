@@ -16,7 +16,7 @@ import (
 //
 // Invariant: a directory that holds a restore's data never follows an earlier lineage, unless that has a quorum
 // and the same members, which makes it the restore of one machine beside a cluster that runs on.
-// A machine that has a lineage leaves it only for a later restore's. For a new directory, see unbidden.go.
+// A machine that has a lineage leaves it only for a later restore's, as succession.go allows. For a new directory, see unbidden.go.
 
 // A source is what a founder's replicas came from.
 type source string
@@ -54,6 +54,9 @@ func (l *Local) considerJoining(ctx context.Context, all answers) {
 		}
 		if err == nil {
 			err = j.check(state, file, file.Machine(l.clerk.NameIn(file)) != nil)
+		}
+		if (err == nil || errors.Is(err, errLeftBehind)) && j.state.Revision > 0 {
+			err = cmp.Or(l.checkEnded(ctx, j, state.Lineage), err)
 		}
 		if err == nil && j.site.unconfirmed && j.site.isBeingFounded(ctx, l.client, state, file) {
 			err = errBeingFounded

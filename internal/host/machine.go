@@ -148,7 +148,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if l.unconfirmed {
 		l.Unbidden = rand.Uint64() | 1
 	}
-	if err := l.prepare(before, o.Found); err != nil {
+	if err := l.prepare(before, o.Found, o.Layout != ""); err != nil {
 		return err
 	}
 	if founds {
@@ -197,7 +197,7 @@ func (l *Local) resume(o MachineOptions, before *site) (err error) {
 	case len(before.Machines) > 1 || former.Name != self.Name && !renamed:
 		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, former.Name, self.Name)
 	case o.Found != nil && !o.Init:
-		return fmt.Errorf("%s has been used already: to restore a backup, move it aside first. To go on with its data, leave out --restore", l.dir)
+		return fmt.Errorf("%s has been used already: to restore a backup, move it aside first. To go on with its data, leave out --restore, and take any `%s` out of it", l.dir, restoreFolder)
 	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
 	case stale && self.TLS == nil:

@@ -69,7 +69,12 @@ func checkCertificate(config *trust.Config) error {
 }
 
 // prepare comes after every check that can be made before anything is stopped or changed. With no founder, it founds nothing.
-func (l *Local) prepare(before *site, founder Founder) (err error) {
+func (l *Local) prepare(before *site, founder Founder, restores bool) (err error) {
+	if before == nil || before.unconfirmed {
+		if err := l.dir.checkNotHalfFounded(founder != nil, restores); err != nil {
+			return err
+		}
+	}
 	if l.Executable == "" {
 		if l.Executable, err = os.Executable(); err != nil {
 			return err
@@ -82,7 +87,7 @@ func (l *Local) prepare(before *site, founder Founder) (err error) {
 	if err := l.checkPortsFree(); err != nil || founder == nil {
 		return err
 	}
-	return l.found(founder)
+	return l.found(founder, restores)
 }
 
 // foundCatalog makes the machine a founder of a catalog with the site's file.

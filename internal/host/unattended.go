@@ -30,9 +30,24 @@ func MarkedForInit(path string) bool {
 	return marked == nil && (used != nil || unconfirmed == nil)
 }
 
-// RemoveInitMark removes the mark, if the directory has one.
-func (l *Local) RemoveInitMark() error {
-	return errors.Join(os.RemoveAll(l.home().path(initMark)), disk.OS().SyncDir(string(l.home())))
+// restoreFolder is a backup that an operator puts in a new directory, to the effect of --restore.
+const restoreFolder = "restore"
+
+// BackupToRestore returns the path of a directory's restoreFolder, if it has one.
+func BackupToRestore(path string) (backup string, found bool) {
+	backup = dir(path).path(restoreFolder)
+	_, err := os.Lstat(backup)
+	return backup, err == nil
+}
+
+// EndFirstStart removes the directory's initMark, and renames its restoreFolder, which may be the backup's only copy.
+func (l *Local) EndFirstStart() error {
+	home := l.home()
+	err := os.RemoveAll(home.path(initMark))
+	if backup, found := BackupToRestore(string(home)); found {
+		err = errors.Join(err, os.Rename(backup, home.path("restored-"+time.Now().UTC().Format("20060102T150405Z"))))
+	}
+	return errors.Join(err, disk.OS().SyncDir(string(home)))
 }
 
 // probeTime is how long a process may take to say that it is ready.

@@ -76,7 +76,8 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		l.Machines = append(l.Machines, m.Name)
 	}
 	l.Executable, l.RouterFlags = o.Executable, o.RouterFlags
-	if before == nil && o.Found == nil {
+	restores := o.Found != nil
+	if before == nil && !restores {
 		o.Found = replica.FoundNewest
 	}
 	if before != nil {
@@ -89,7 +90,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 	if err := cmp.Or(l.connect(l.Machines[0]), ctx.Err()); err != nil {
 		return err
 	}
-	if err := l.prepare(before, o.Found); err != nil {
+	if err := l.prepare(before, o.Found, restores); err != nil {
 		return err
 	}
 	// The directory has the whole truth, so each start makes a catalog of it anew.
