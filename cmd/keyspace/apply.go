@@ -76,7 +76,7 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 			if config == "" {
 				return fmt.Errorf("%s rewrites your cluster file: name it with --config, or in KEYSPACE_CONFIG", cmd.Name())
 			}
-			client, err := cluster.open()
+			client, err := cluster.openFor(cmd)
 			if err != nil {
 				return err
 			}

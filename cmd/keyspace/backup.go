@@ -18,7 +18,7 @@ func backupCommand() *cobra.Command {
 		if err := follow.check(cmd, args[0]); err != nil {
 			return err
 		}
-		client, err := cluster.open()
+		client, err := cluster.openFor(cmd)
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -39,6 +41,15 @@ func (f *clusterFlags) open() (*adminapi.Client, error) {
 		return adminapi.OpenFile(f.file(), os.Getenv("KEYSPACE_CERT"), os.Getenv("KEYSPACE_KEY"))
 	}
 	return adminapi.OpenFile(f.file(), f.cert, f.key)
+}
+
+// openFor is open for a command that may outlast its certificates. It reads them again until the command ends.
+func (f *clusterFlags) openFor(cmd *cobra.Command) (*adminapi.Client, error) {
+	client, err := f.open()
+	if err == nil {
+		go client.Trust.Watch(context.WithoutCancel(cmd.Context()), slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+	}
+	return client, err
 }
 
 // file returns the cluster file by which to find the cluster, or "" to find it by a directory.

@@ -26,7 +26,7 @@ func onCluster(cmd *cobra.Command, run func(client *adminapi.Client, args []stri
 func onFile(cmd *cobra.Command, run func(client *adminapi.Client, args []string) error) *cobra.Command {
 	cluster := addClusterFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		client, err := cluster.open()
+		client, err := cluster.openFor(cmd)
 		if err != nil {
 			return err
 		}

@@ -1,15 +1,17 @@
 package operate
 
 import (
-	"errors"
+	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestEveryTimeInASpanOfAnArchiveCanBeRestored(t *testing.T) {
@@ -24,9 +26,86 @@ func TestEveryTimeInASpanOfAnArchiveCanBeRestored(t *testing.T) {
 	c.Follow(archive)
 	c.AwaitArchived(archive)
 
-	var misleads error
-	if out, err := c.Run("list", archive, "/", "--time", unfollowed); err != nil && strings.Count(run(t, c, "verify", archive), "can be restored") == 1 {
-		misleads = errors.New(out)
+	refused(t, c, "it was not following the shard then", "list", archive, "/", "--time", unfollowed)
+	if out := run(t, c, "verify", archive); strings.Count(out, "can be restored") < 2 || !strings.Contains(out, "default has no moment between") {
+		t.Errorf("verify counts the pause:\n%s", out)
 	}
-	knownbug.Shows(t, "verify counts times in which the continuous backup had stalled or stopped", misleads)
+}
+
+const twoLoneShards = "shards: [{name: a, prefixes: [/a/], replicas: 1}, {name: default, replicas: 1}]"
+
+func interrupt(t *testing.T, p *harness.Process) {
+	t.Helper()
+	p.Signal(syscall.SIGINT)
+	check(t, p.Wait())
+}
+
+// advised returns the flags that a command's error quotes, in turn.
+func advised(t *testing.T, c *harness.Cluster, args ...string) (choices [][]string) {
+	t.Helper()
+	out, err := c.Run(args...)
+	for _, quoted := range regexp.MustCompile("`(--.*?)`").FindAllStringSubmatch(out, -1) {
+		choices = append(choices, strings.Fields(quoted[1]))
+	}
+	if err == nil || len(choices) != 2 {
+		t.Fatalf("keyspace %v gave %v, and should fail with two choices:\n%s", args, err, out)
+	}
+	return choices
+}
+
+func TestARevisionFromAPauseOfAnArchive(t *testing.T) {
+	t.Parallel()
+	c, archive := harness.Start(t, harness.Options{Config: twoLoneShards}), t.TempDir()
+	client, follower := c.Client("a"), c.Follow(archive)
+	c.AwaitArchived(archive)
+	interrupt(t, follower)
+	put(t, c.Client("default"), "secret", "earlier")
+	lease, err := client.Grant(patient(t), 3600)
+	check(t, err)
+	written, err := client.Put(patient(t), "/a/key", "leased", clientv3.WithLease(lease.ID))
+	check(t, err)
+	_, err = client.Revoke(patient(t), lease.ID)
+	check(t, err)
+	time.Sleep(3 * time.Second)
+	c.Follow(archive)
+	later, revision := c.AwaitArchived(archive), fmt.Sprint("--revision=a=", written.Header.Revision)
+
+	t.Run("has no time for the other shards", func(t *testing.T) {
+		for want, flags := range advised(t, c, "extract", archive, t.TempDir(), revision) { // before the pause, and after it
+			if got := archivedKeys(t, c, archive, "secret", append(flags, revision)...); len(got) != want {
+				t.Errorf("with %v, the other shard has %v", flags, got)
+			}
+		}
+	})
+	t.Run("keeps the keys of a lease that no moment shows", func(t *testing.T) {
+		restored := restoreMoment(t, c, twoLoneShards, archive, revision, "--time", later).Client("a")
+		left, err := restored.TimeToLive(patient(t), lease.ID)
+		if check(t, err); left.TTL < 3000 {
+			t.Errorf("a lease that had an hour left has %d s", left.TTL)
+		}
+		expect(t, restored, "/a/key", "leased")
+	})
+}
+
+func TestAnArchiveWhoseShardIsDown(t *testing.T) {
+	t.Parallel()
+	c, archive := harness.Start(t, harness.Options{Config: twoLoneShards, Args: []string{"--no-restart"}}), t.TempDir()
+	c.Follow(archive)
+	put(t, c.Client("a"), "/a/key", "last")
+	c.AwaitArchived(archive)
+	put(t, c.Client("default"), "secret", "later")
+	c.AwaitArchived(archive)
+	c.Kill("a-1")
+	time.Sleep(30 * time.Second)
+	if !harness.Await(time.Second, func() bool {
+		out, err := c.Run("verify", archive)
+		return err != nil && strings.Contains(out, "has been unable to save a since")
+	}) {
+		t.Error("verify passes an archive that has stalled")
+	}
+	if flags := advised(t, c, "extract", archive, t.TempDir())[0]; len(archivedKeys(t, c, archive, "", flags...)) != 2 {
+		t.Errorf("%v takes the other shard back too", flags)
+	}
+	c.Restart("a-1")
+	c.AwaitArchived(archive)
 }

@@ -11,7 +11,6 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // placed returns a running fleet in which d has nothing but the only replica of a second shard.
@@ -95,6 +94,7 @@ func TestAMachineIsRestoredAfterASplit(t *testing.T) {
 	client := f.Dial(nil, routerOn(f.file(), "a"))
 	put(t, client, "/registry/pods/n/a", "saved")
 	put(t, client, "/jobs/a", "moved")
+	put(t, client, "/registry/pods/o/a", "stays")
 	f.change("backup", saved)
 	splitAndWipe := func(prefix, name string) {
 		f.change("split", prefix, name, "--replicas", "1", "--no-kubernetes")
@@ -116,12 +116,15 @@ func TestAMachineIsRestoredAfterASplit(t *testing.T) {
 	expect(t, client, "/registry/pods/n/a", "saved")
 	expect(t, client, "/jobs/a", "moved")
 
+	put(t, client, "/registry/pods/n/a", "later")
 	splitAndWipe("/registry/pods/n/", "some") // in the backup, d's shard has keys that are now another's
-	out, err := f.Run(f.args("d", "--restore", saved)...)
-	if !strings.Contains(out, "the backup has no shard some") {
-		t.Fatal(out)
+	f.start("d", "--restore", saved)
+	if keys := harness.Shard(f.waitReady(), "pods").Replicas[0].Keys; keys != 1 {
+		t.Errorf("the restored shard has %d keys, and only one is its own", keys)
 	}
-	knownbug.Shows(t, "a shard that was split since the backup cannot be restored alone", err)
+	client = f.Dial(nil, routerOn(f.file(), "d"))
+	expect(t, client, "/registry/pods/o/a", "stays")
+	expect(t, client, "/registry/pods/n/a", "later")
 }
 
 func TestAMachineIsRestoredAfterASplitTookAListedPrefix(t *testing.T) {

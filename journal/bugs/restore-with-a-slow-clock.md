@@ -42,3 +42,10 @@ A shard that has been restored or recovered now answers "compacted" to a watch t
 - **Rejected: jumping past that revision,** as for a router's. Any client could then use up a shard's revisions, and end every watch, with one request.
 
 The numbers still go back, as proved above, and a restore into the very same epoch is not noticed. `TestAWatchFromALaterEpochIsCompacted` and the last restore of the test above check the watch.
+
+## One more witness
+
+A continuous backup that followed the earlier restore has its revisions, but `extract` passed on only the time of the archive's end.
+It now leaves a mark of the archive's highest epoch in the backup that it makes. `TestAnArchiveTellsOfARestoreWhoseClockWasAhead` shows it.
+
+Rejected: refuse a restore that has no witness until the operator states the time. Every first restore after the loss of all machines is such a one, and if it was the earlier clock that was ahead, the right time does not help.

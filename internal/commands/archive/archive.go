@@ -7,6 +7,9 @@
 //	SHARD/TIME_REVISION_BEFORE.changes  a segment: what has changed since the one with the time BEFORE
 //	SHARD/TIME/GROUP.state              a full copy, which was begun after the segment with that time
 //	SHARD/TIME.copy                     the list of that copy's files, written last
+//	SHARD/TIME.kept                     empty; the shard's earlier files have been let go
+//	SHARD/TIME.stalled                  why the follower could not save the shard then
+//	TIME_ID.follower                    empty; in a bucket, whose turn it is to write
 //
 // Invariant: a moment is restored only from a full copy and an unbroken chain of segments that leads from it to that moment.
 // Each segment names the one before it and is stored only when whole, so a gap cannot pass unseen. A follower that
@@ -31,16 +34,20 @@ import (
 // Storage holds an archive's files. Their names have slashes, and its errors name them.
 type Storage interface {
 	fmt.Stringer
-	// Claim readies it for a follower, until the result is closed.
-	Claim() (io.Closer, error)
+	// Lock keeps other followers out until the result is closed, or fails with errNoLocks.
+	Lock() (io.Closer, error)
 	// Save makes a file durable, whole or not at all.
 	Save(ctx context.Context, name string, write func(io.Writer) error) error
 	// Open fails with fs.ErrNotExist for a file that is missing.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// List returns the names of all files.
 	List(ctx context.Context) ([]string, error)
+	// ListIn returns the names in one folder that sort after another name. A folder's name is empty, or ends in a slash.
+	ListIn(ctx context.Context, folder, after string) ([]string, error)
 	Remove(ctx context.Context, name string) error
 }
+
+var errNoLocks = errors.New("this storage has no locks")
 
 // At returns the storage at s3://BUCKET/PREFIX, or in a directory, which it writes through files.
 func At(place string, files disk.FS) (Storage, error) {

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -20,10 +22,11 @@ import (
 
 const bucketScheme = "s3://"
 
-// A bucket is a prefix in S3, or in a server like it. It takes its server and credentials from where AWS's tools do.
+// A bucket is a prefix in S3, or in a server like it. It takes its server and keys from AWS's variables, or the keys from AWS's file.
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
+	anonymous    bool
 }
 
 func openBucket(place string) (Storage, error) {
@@ -32,18 +35,37 @@ func openBucket(place string) (Storage, error) {
 	if err != nil || server.Scheme != "https" && server.Scheme != "http" {
 		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and must begin with https:// or http://", endpoint)
 	}
+	transport, err := impatientTransport(server.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	keys := &renewedKeys{Chain: credentials.Chain{Providers: []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}}}
+	found, _ := keys.RetrieveWithCredContext(nil) // without keys, requests are not signed
 	client, err := minio.New(server.Host, &minio.Options{
-		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 3,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport, Creds: credentials.New(keys),
 	})
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(place, bucketScheme), "/")
-	return bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/")}, err
+	return bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/"), found.AccessKeyID == ""}, err
+}
+
+// renewedKeys are read again every few seconds, since a follower outlives those in the file.
+type renewedKeys struct {
+	credentials.Chain
+	read time.Time
+}
+
+func (k *renewedKeys) RetrieveWithCredContext(c *credentials.CredContext) (credentials.Value, error) {
+	k.read = time.Now()
+	return k.Chain.RetrieveWithCredContext(c)
+}
+
+func (k *renewedKeys) IsExpired() bool {
+	return time.Since(k.read) > 5*time.Second || k.Chain.IsExpired()
 }
 
 func (b bucket) String() string { return bucketScheme + path.Join(b.name, b.prefix) }
 
-// Claim has no lock to take. Two followers would write two chains, each of which is sound.
-func (b bucket) Claim() (io.Closer, error) { return io.NopCloser(nil), nil }
+func (b bucket) Lock() (io.Closer, error) { return nil, errNoLocks }
 
 func (b bucket) Save(ctx context.Context, name string, write func(io.Writer) error) error {
 	const partBytes = 16 << 20 // so a file may have 156 GiB
@@ -55,39 +77,69 @@ func (b bucket) Save(ctx context.Context, name string, write func(io.Writer) err
 		return err
 	})
 	first, err := io.ReadAll(io.LimitReader(content, partBytes))
-	size := int64(-1)
+	body, size := io.MultiReader(bytes.NewReader(first), content), int64(-1)
 	if len(first) < partBytes { // it takes one request, and not three
-		var cancel context.CancelFunc
-		size = int64(len(first))
-		ctx, cancel = context.WithTimeout(ctx, time.Minute)
-		defer cancel()
+		body, size = bytes.NewReader(first), int64(len(first)) // which the client can send again
 	}
 	if err == nil {
-		_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), io.MultiReader(bytes.NewReader(first), content), size, minio.PutObjectOptions{PartSize: partBytes})
+		_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true}) // as Object Lock demands
 	}
 	content.CloseWithError(err)
 	return b.about(name, cmp.Or(writing.Wait(), err))
 }
 
-func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
+func (b bucket) Open(ctx context.Context, name string) (_ io.ReadCloser, err error) {
+	var d download
+	d.from = func(offset int64) (io.ReadCloser, error) {
+		var rest minio.GetObjectOptions
+		if offset > 0 {
+			_ = rest.SetRange(offset, 0) // it is a valid one
+		}
+		content, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), rest)
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			err = fs.ErrNotExist
+		} else if err == nil && offset == 0 {
+			d.size = info.Size
+		}
+		return content, b.about(name, err)
 	}
-	return content, b.about(name, err)
+	if d.ReadCloser, err = d.from(0); err != nil {
+		return nil, err
+	}
+	return &d, nil
 }
 
-func (b bucket) List(ctx context.Context) (names []string, err error) {
+func (b bucket) List(ctx context.Context) ([]string, error) { return b.list(ctx, "", "", true) }
+
+func (b bucket) ListIn(ctx context.Context, folder, after string) ([]string, error) {
+	return b.list(ctx, folder, after, false)
+}
+
+func (b bucket) list(ctx context.Context, folder, after string, recursive bool) (names []string, err error) {
 	inside := strings.TrimPrefix(b.prefix+"/", "/")
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: inside, Recursive: true}) {
-		if object.Err != nil {
-			return nil, b.about("", object.Err)
+	rest := minio.ListObjectsOptions{Prefix: inside + folder, Recursive: recursive}
+	if after != "" {
+		rest.StartAfter = inside + after
+	}
+	for resumed := 0; resumed <= mostResumptions; resumed++ {
+		err = nil
+		for object := range b.client.ListObjectsIter(ctx, b.name, rest) {
+			if err = object.Err; err != nil {
+				break
+			}
+			name, isFolder := strings.TrimPrefix(object.Key, inside), strings.HasSuffix(object.Key, "/")
+			if name > after && name != folder && (!isFolder || !recursive) { // a console makes an object for a folder
+				names = append(names, name)
+			}
+			if !isFolder {
+				rest.StartAfter, resumed = object.Key, 0
+			}
 		}
-		if !strings.HasSuffix(object.Key, "/") { // which a console makes for a folder
-			names = append(names, strings.TrimPrefix(object.Key, inside))
+		if _, broken := errors.AsType[*url.Error](err); err == nil || broken || minio.ToErrorResponse(err).Code != "" { // the client has tried those again
+			break
 		}
 	}
-	return names, ctx.Err()
+	return names, b.about("", cmp.Or(ctx.Err(), err))
 }
 
 func (b bucket) Remove(ctx context.Context, name string) error {
@@ -95,6 +147,9 @@ func (b bucket) Remove(ctx context.Context, name string) error {
 }
 
 func (b bucket) about(name string, err error) error {
+	if b.anonymous && minio.ToErrorResponse(err).StatusCode == http.StatusForbidden {
+		err = fmt.Errorf("%w (no keys were found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put them in ~/.aws/credentials)", err)
+	}
 	if err != nil {
 		return fmt.Errorf("%v/%s: %w", b, name, err)
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"reflect"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +25,17 @@ const segmentEvery, retryAfter = time.Second, 250 * time.Millisecond
 // A shardFollower adds a segment to one shard's chain each second.
 type shardFollower struct {
 	*follower
-	name    string
-	log     *slog.Logger
-	sources map[string]*source // by Raft group
-	chain   chainEnd
-	copies  copier
+	name     string
+	log      *slog.Logger
+	sources  map[string]*source // by Raft group
+	chain    chainEnd
+	silences silences
+	copies   *copier
+	began    stamp
+	resumed  bool
+	stall    stall
 
-	restorable *atomic.Int64 // see progress
+	restorable atomic.Int64 // the latest stamp to which the shard can be restored, or 0
 }
 
 // A chainEnd is what the next segment builds on. Its zero value begins a chain.
@@ -43,14 +46,25 @@ type chainEnd struct {
 	dictionaries map[int][]packing.ID // by group; nil if the segment is an earlier follower's
 }
 
-func (f *follower) followShard(ctx context.Context, name string, found history, restorable *atomic.Int64) {
-	s := &shardFollower{follower: f, restorable: restorable, name: name, log: f.Log.With("shard", name), sources: map[string]*source{}}
-	s.copies = newCopier(f, s.log)
-	s.resume(ctx, found)
+func (f *follower) newShardFollower(name string) *shardFollower {
+	log := f.Log.With("shard", name)
+	return &shardFollower{follower: f, name: name, log: log, sources: map[string]*source{}, silences: silences{}, copies: newCopier(f, log), began: stampNow()}
+}
+
+func (s *shardFollower) follow(ctx context.Context) {
 	trouble := complaint{log: s.log, what: "save the changes"}
 	for wait := time.Duration(0); pause.For(ctx, wait); {
-		err := s.extend(ctx)
-		trouble.note(ctx, err)
+		var err error
+		if v := s.view.Load(); v.follows(s.name) { // or a restore has gone back to before its split
+			if err = s.resume(ctx); err == nil {
+				err = s.extend(ctx, v)
+			}
+			if errors.Is(err, errSucceeded) {
+				return
+			}
+			trouble.note(ctx, err)
+			s.noteStall(ctx, err)
+		}
 		// On the second, so that all shards' moments are close.
 		if wait = time.Until(time.Now().Add(segmentEvery).Truncate(segmentEvery)); err != nil {
 			wait = retryAfter
@@ -58,25 +72,34 @@ func (f *follower) followShard(ctx context.Context, name string, found history, 
 	}
 }
 
-// resume takes up the newest chain, if its last segment can be read.
-func (s *shardFollower) resume(ctx context.Context, found history) {
-	if len(found.segments) == 0 {
-		return
+// resume takes up the newest chain, once, if its last segment can be read.
+func (s *shardFollower) resume(ctx context.Context) error {
+	if s.resumed {
+		return nil
+	}
+	last, err := lastSegment(ctx, s.Storage, s.name)
+	if s.resumed = err == nil; last.at == 0 {
+		return err
 	}
 	var read skimmer
-	last := found.segments[len(found.segments)-1]
-	if err := last.read(ctx, s.Storage, &read); err != nil {
-		s.log.Warn("the archive has a gap, so a new full copy is taken", "why", err)
-		return
+	err = last.read(ctx, s.Storage, &read)
+	if s.chain = (chainEnd{segment: last, basis: read.Basis}); err != nil {
+		s.breakChain(err)
+		return nil
 	}
-	s.chain = chainEnd{segment: last, basis: read.Basis}
-	for _, g := range slices.Backward(found.chainTo(last)) {
-		if found.hasCopy(g) {
-			s.copies.resume(ctx, g)
-			break
-		}
+	if read.Copy != 0 {
+		s.copies.resume(ctx, segment{shard: s.name, at: read.Copy})
 	}
 	s.log.Info("resuming", "from", last.at, "revision", last.revision)
+	s.noteRestorable()
+	return nil
+}
+
+// noteRestorable goes by the clock if the chain's stamps are ahead of that, as they are after it has been set back.
+func (s *shardFollower) noteRestorable() {
+	if s.copies.leadTo(s.chain.segment) {
+		s.restorable.Store(int64(min(s.chain.at, stampNow())))
+	}
 }
 
 func (s *shardFollower) breakChain(why any) {
@@ -87,21 +110,16 @@ func (s *shardFollower) breakChain(why any) {
 
 func (s *shardFollower) sourceOf(group *topology.Shard) *source {
 	if s.sources[group.Name] == nil {
-		s.sources[group.Name] = &source{failedAt: map[string]time.Time{}}
+		s.sources[group.Name] = &source{failedAt: map[string]time.Time{}, silences: s.silences}
 	}
 	return s.sources[group.Name]
 }
 
-func (s *shardFollower) extend(ctx context.Context) error {
-	v := s.view.Load()
+func (s *shardFollower) extend(ctx context.Context, v *view) error {
 	shard := v.client.Cluster.Shard(s.name)
-	if shard == nil {
-		return errors.New("the cluster no longer has this shard")
-	}
-	if s.copies.collect(ctx); s.copies.leadTo(s.chain.segment) {
-		s.restorable.Store(int64(s.chain.at))
-	}
-	moment, history, err := s.sourceOf(shard).moment(ctx, v.client, shard, stamp(s.restorable.Load()))
+	s.copies.collect(ctx)
+	// An archive that has yet to become restorable is as old as its follower, so that the alert sees that too.
+	moment, history, err := s.sourceOf(shard).moment(ctx, v.client, shard, cmp.Or(stamp(s.restorable.Load()), s.began))
 	if err != nil {
 		return err
 	}
@@ -125,6 +143,9 @@ func (s *shardFollower) extend(ctx context.Context) error {
 	if copyDue {
 		last.moment, last.dictionaries = state.Moment{}, nil
 	}
+	if err := s.turn.check(ctx); err != nil {
+		return err
+	}
 	err = saveChecked(ctx, s.Storage, next.file(), func(w io.Writer) error { return s.writeSegment(ctx, w, v, last, next) })
 	if errors.Is(err, errMissed) {
 		s.breakChain(errMissed)
@@ -135,12 +156,13 @@ func (s *shardFollower) extend(ctx context.Context) error {
 	if s.chain = next; copyDue {
 		s.copies.begin(ctx, v.client, next.segment)
 	}
+	s.noteRestorable()
 	return nil
 }
 
 // writeSegment also fills next's dictionaries.
 func (s *shardFollower) writeSegment(ctx context.Context, w io.Writer, v *view, last, next chainEnd) error {
-	encoded, err := json.Marshal(head{File: next.file(), Setting: v.since, Alone: last.dictionaries == nil, Basis: next.basis})
+	encoded, err := json.Marshal(head{File: next.file(), Setting: v.since, Copy: s.copies.lastAt, Alone: last.dictionaries == nil, Basis: next.basis})
 	err = cmp.Or(err, codec.WriteChunk(w, encoded), codec.WriteChunk(w, next.moment.AppendAfter(nil, last.moment)))
 	shard := v.client.Cluster.Shard(s.name)
 	groups := append([]*topology.Shard{shard}, shard.Stripes...)

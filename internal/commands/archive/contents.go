@@ -7,7 +7,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A stamp is a time in milliseconds since 1970, by the follower's clock. 0 is none.
@@ -59,10 +62,14 @@ func segmentPattern(shard string, at stamp) string { return shard + "/" + at.inN
 
 func settingFile(at stamp) string { return at.inName() + ".setting" }
 
+func keptFile(shard string, at stamp) string { return shard + "/" + at.inName() + ".kept" }
+
 // A history is what the names of one shard's files tell.
 type history struct {
 	segments []segment // in the order of time
 	copies   []stamp   // likewise
+	stalls   []stamp   // likewise
+	kept     stamp     // the files before it have been let go, though some may be left
 }
 
 // find returns the place of the segment with a time, or of the first that is later.
@@ -96,13 +103,53 @@ func readContents(ctx context.Context, s Storage) (contents, error) {
 	if _, err := readLabel(ctx, s); err != nil {
 		return contents{}, err
 	}
+	began := time.Now()
 	names, err := s.List(ctx)
-	return contentsOf(names), err
+	c := contentsOf(names)
+	if err != nil || time.Since(began) < segmentEvery {
+		return c, err
+	}
+	// A long listing is no one instant: the first shard has grown by the time that it reaches the last.
+	var mu sync.Mutex
+	var listing errgroup.Group
+	for shard, h := range c.shards {
+		if len(h.segments) > 0 {
+			listing.Go(func() error {
+				added, err := s.ListIn(ctx, shard+"/", h.segments[len(h.segments)-1].file())
+				mu.Lock()
+				defer mu.Unlock()
+				names = append(names, added...)
+				return err
+			})
+		}
+	}
+	if err := listing.Wait(); err != nil {
+		return c, err
+	}
+	settings, err := s.ListIn(ctx, "", "")
+	return contentsOf(append(names, settings...)), err
+}
+
+// lately is how far back a shard's names fill about one page of a listing.
+const lately = 10 * time.Minute
+
+// lastSegment returns a shard's latest, or the zero one. It lists only the latest names if it can, since all may take many seconds.
+func lastSegment(ctx context.Context, s Storage, shard string) (segment, error) {
+	for _, after := range []string{shard + "/" + stampOf(time.Now().Add(-lately)).inName(), ""} {
+		names, err := s.ListIn(ctx, shard+"/", after)
+		if err != nil {
+			return segment{}, err
+		}
+		if found := contentsOf(names).shards[shard].segments; len(found) > 0 {
+			return found[len(found)-1], nil
+		}
+	}
+	return segment{}, nil
 }
 
 func contentsOf(names []string) contents {
 	c := contents{shards: map[string]history{}}
-	for _, name := range slices.Sorted(slices.Values(names)) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		g, h := segment{shard: path.Dir(name), at: stampIn(path.Base(name))}, c.shards[path.Dir(name)]
 		if fields := strings.Split(path.Base(name), "_"); len(fields) == 3 {
 			g.revision, _ = strconv.ParseInt(fields[1], 10, 64) // or the name is not g's
@@ -112,7 +159,17 @@ func contentsOf(names []string) contents {
 		case name == settingFile(g.at):
 			c.settings = append(c.settings, g.at)
 		case name == g.file() && g.before < g.at:
-			h.segments, c.newest = append(h.segments, g), max(c.newest, g.at)
+			if i, twin := h.find(g.at); !twin {
+				h.segments = append(h.segments, g)
+			} else if g.revision > h.segments[i].revision { // of two followers; this one has all that a successor of either builds on
+				h.segments[i] = g
+			}
+			c.shards[g.shard], c.newest = h, max(c.newest, g.at)
+		case name == keptFile(g.shard, g.at):
+			h.kept = g.at
+			c.shards[g.shard] = h
+		case name == stallFile(g.shard, g.at):
+			h.stalls = append(h.stalls, g.at)
 			c.shards[g.shard] = h
 		case name == g.copyFile():
 			h.copies = append(h.copies, g.at)

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +66,15 @@ func (g segment) loadCopy(ctx context.Context, s Storage, c fullCopy) (stores, e
 	return loaded, err
 }
 
+// checkSums reads a copy without loading it.
+func (g segment) checkSums(ctx context.Context, s Storage) error {
+	c, err := g.readCopy(ctx, s)
+	for _, group := range c {
+		err = errors.Join(err, group.CheckSum(g.copyFolder(), func(name string) (io.ReadCloser, error) { return s.Open(ctx, name) }))
+	}
+	return err
+}
+
 const (
 	// A copy is also due once the changes since the last are larger than that one, and than this. So a restore reads about twice its data at most.
 	leastChangedBytes = 1 << 30
@@ -78,7 +89,10 @@ type copier struct {
 
 	last         fullCopy // nil if the chain has none
 	lastAt       stamp
-	changedBytes int64 // since the last began
+	lastEnded    time.Time                 // zero if an earlier follower took it
+	lacked       atomic.Pointer[time.Time] // the start of a listing by which the chain has no whole copy
+	failure      error                     // of the last try
+	changedBytes int64                     // since the last began
 	pause        time.Duration
 	notBefore    time.Time
 	taking       chan takenCopy // nil unless one is under way
@@ -91,8 +105,8 @@ type takenCopy struct {
 	err error
 }
 
-func newCopier(f *follower, log *slog.Logger) copier {
-	return copier{follower: f, trouble: complaint{log: log, what: "take a full copy"}, cancel: func() {}}
+func newCopier(f *follower, log *slog.Logger) *copier {
+	return &copier{follower: f, trouble: complaint{log: log, what: "take a full copy"}, cancel: func() {}}
 }
 
 func (c *copier) resume(ctx context.Context, after segment) {
@@ -104,17 +118,22 @@ func (c *copier) resume(ctx context.Context, after segment) {
 // forget is for a new chain.
 func (c *copier) forget() {
 	c.cancel()
-	c.last, c.taking, c.pause, c.notBefore = nil, nil, 0, time.Time{}
+	c.last, c.lastAt, c.taking, c.pause, c.notBefore = nil, 0, nil, 0, time.Time{}
 }
 
-// collect takes note of a copy that has ended.
+// collect takes note of a copy that has ended, or has been lost.
 func (c *copier) collect(ctx context.Context) {
+	if listed := c.lacked.Swap(nil); listed != nil && c.last != nil && c.lastEnded.Before(*listed) {
+		c.trouble.log.Error("the archive has lost a file, so a new full copy is taken: `keyspace verify` shows what is left")
+		c.last = nil
+	}
 	select {
 	case taken := <-c.taking:
 		c.cancel()
+		c.failure = taken.err
 		c.trouble.note(ctx, taken.err)
 		if c.taking, c.pause = nil, min(max(2*c.pause, leastCopyPause), mostCopyPause); taken.err == nil {
-			c.last, c.lastAt, c.pause = taken.fullCopy, taken.at, 0
+			c.last, c.lastAt, c.lastEnded, c.pause = taken.fullCopy, taken.at, time.Now(), 0
 			c.trouble.log.Info("took a full copy", "revision", taken.revision(), "bytes", taken.bytes())
 		}
 		c.notBefore = time.Now().Add(c.pause)

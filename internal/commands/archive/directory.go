@@ -20,7 +20,7 @@ type directory struct {
 
 func (d directory) String() string { return d.root }
 
-func (d directory) Claim() (io.Closer, error) {
+func (d directory) Lock() (io.Closer, error) {
 	if err := d.files.MakeDir(d.root); err != nil {
 		return nil, err
 	}
@@ -58,6 +58,23 @@ func (d directory) List(_ context.Context) (names []string, err error) {
 		}
 		return err
 	})
+	return names, err
+}
+
+func (d directory) ListIn(_ context.Context, folder, after string) (names []string, err error) {
+	entries, err := os.ReadDir(filepath.Join(d.root, folder))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		name := folder + entry.Name()
+		if entry.IsDir() {
+			name += "/"
+		}
+		if name > after {
+			names = append(names, name)
+		}
+	}
 	return names, err
 }
 

@@ -66,6 +66,9 @@ func (c choice) replay(ctx context.Context, shard *topology.Shard, p plan, use f
 	if !bytes.Equal(r.head.Basis.Keys, c.cluster.Ownership(shard).Append(nil)) {
 		return fmt.Errorf("%s had other keys at %v than at %v, as in a split: choose a time before or after that", shard.Name, p.at, c.at)
 	}
+	if !p.within {
+		r.before = r.after
+	}
 	if err := r.Finish(p.revision, r.before, r.after, r.head.Basis.LeftOut.ranges()); err != nil {
 		return err
 	}

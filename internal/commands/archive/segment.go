@@ -14,7 +14,8 @@ import (
 // and for each of the shard's Raft groups that has keys, the answer to a replica.HistoryRequest.
 type head struct {
 	File    string `json:"file"`
-	Setting stamp  `json:"setting"` // the latest as it was written
+	Setting stamp  `json:"setting"`        // the latest as it was written
+	Copy    stamp  `json:"copy,omitempty"` // of the chain's latest finished one, so that its loss shows
 	// Alone says that it does not lean on earlier segments for TTL leases or dictionaries. A full copy follows only such a one.
 	Alone bool  `json:"alone"`
 	Basis basis `json:"basis"`

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -16,6 +17,10 @@ import (
 type setting struct {
 	backup.Setting
 	LeftOut leftOut `json:"left_out,omitempty"`
+}
+
+func (s setting) equal(other setting) bool {
+	return s.Layout == other.Layout && maps.Equal(s.Removals, other.Removals) && slices.Equal(s.LeftOut, other.LeftOut)
 }
 
 // settingAt returns the setting of a time, or the first for a time before any.

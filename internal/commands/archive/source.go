@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -21,58 +22,93 @@ import (
 const (
 	answerWithin = 2 * time.Second // or another replica is asked
 	maxSilence   = 5 * time.Second // in the middle of an answer
-	// A linearizable read may wait for a distant writer. A leader is given that long only once no other has answered.
+	// A linearizable read may wait for a distant writer. The other replicas are asked meanwhile.
 	slowAnswerWithin = 7 * time.Second
 )
 
 var errMissed = errors.New("the shard no longer holds the changes since the last segment")
 
+// silences has when each machine last left a request unanswered, so that a shard's stripes need not each find that out.
+type silences map[string]time.Time
+
 // A source asks one Raft group. It tries first the replicas that have failed least lately, and a leader last.
 type source struct {
 	leader   string
 	failedAt map[string]time.Time
+	silences silences
 }
 
-// try calls ask for each replica until one succeeds. The leader's place is first or last.
-func (s *source) try(group *topology.Shard, leaderFirst bool, ask func(*topology.Replica) error) error {
-	rank := func(r *topology.Replica) time.Time {
-		switch {
-		case r.ID != s.leader:
-			return s.failedAt[r.ID].Add(1)
-		case leaderFirst:
-			return time.Time{}
+// try calls ask for each replica until one succeeds.
+func (s *source) try(group *topology.Shard, ask func(*topology.Replica) error) error {
+	now := time.Now()
+	rank := func(r *topology.Replica) []time.Time {
+		if r.ID == s.leader {
+			return []time.Time{now}
 		}
-		return time.Now()
+		return []time.Time{s.silences[r.Machine.Name], s.failedAt[r.ID]}
 	}
 	var failures []error
-	for _, r := range slices.SortedStableFunc(slices.Values(group.Replicas), func(a, b *topology.Replica) int { return rank(a).Compare(rank(b)) }) {
+	for _, r := range slices.SortedStableFunc(slices.Values(group.Replicas), func(a, b *topology.Replica) int { return slices.CompareFunc(rank(a), rank(b), time.Time.Compare) }) {
+		began := time.Now()
 		err := ask(r)
 		if err == nil {
+			delete(s.silences, r.Machine.Name)
 			return nil
+		}
+		if time.Since(began) >= answerWithin {
+			s.silences[r.Machine.Name] = time.Now()
 		}
 		s.failedAt[r.ID], failures = time.Now(), append(failures, fmt.Errorf("%s: %w", r.ID, err))
 	}
 	return errors.Join(failures...)
 }
 
+// mark asks the last leader how far its log is. While any replica is silent it asks the others again and again, since they may elect another.
+func (s *source) mark(ctx context.Context, client *adminapi.Client, group *topology.Shard) (replica.Mark, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowAnswerWithin)
+	defer cancel()
+	type reply struct {
+		from string
+		mark replica.Mark
+		err  error
+	}
+	replies, asked, failures := make(chan reply, len(group.Replicas)), map[string]bool{}, map[string]error{}
+	ask := func(only string) {
+		for _, r := range group.Replicas {
+			if !asked[r.ID] && (only == "" || r.ID == only) {
+				asked[r.ID] = true
+				go func() {
+					a := reply{from: r.ID}
+					a.err = client.Get(ctx, r.AdminAddress, "/index", &a.mark)
+					replies <- a
+				}()
+			}
+		}
+	}
+	again := time.NewTicker(retryAfter)
+	defer again.Stop()
+	for ask(s.leader); len(asked) > 0 || slices.ContainsFunc(group.Replicas, func(r *topology.Replica) bool { return failures[r.ID] == nil }); {
+		select {
+		case <-again.C:
+			ask("")
+		case a := <-replies:
+			if delete(asked, a.from); a.err == nil {
+				s.leader = a.from
+				return a.mark, nil
+			}
+			failures[a.from] = fmt.Errorf("%s: %w", a.from, a.err)
+		}
+	}
+	return replica.Mark{}, fmt.Errorf("no leader answers: %w", errors.Join(slices.Collect(maps.Values(failures))...))
+}
+
 // moment returns one that has every write which was acknowledged before the call, and the name of its history.
 func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *topology.Shard, archived stamp) (m state.Moment, history uint64, err error) {
 	request := replica.MomentRequest{Archived: int64(archived)}
-	for _, within := range []time.Duration{answerWithin, slowAnswerWithin} {
-		err = s.try(shard, true, func(r *topology.Replica) error {
-			asking, cancel := context.WithTimeout(ctx, within)
-			defer cancel()
-			s.leader = r.ID
-			return client.Get(asking, r.AdminAddress, "/index", &request.Mark)
-		})
-		if !errors.Is(err, context.DeadlineExceeded) {
-			break
-		}
+	if request.Mark, err = s.mark(ctx, client, shard); err != nil {
+		return m, 0, err
 	}
-	if err != nil {
-		return m, 0, fmt.Errorf("no leader answers: %w", err)
-	}
-	err = s.try(shard, false, func(r *topology.Replica) error {
+	err = s.try(shard, func(r *topology.Replica) error {
 		request.Cluster, request.Replica = client.Cluster.ID, r.ID
 		answer, err := post(ctx, client, r, "/moment", request)
 		if err != nil {
@@ -90,7 +126,7 @@ func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *top
 
 // history lends use the answer to a request. Once that has begun, no other replica is asked.
 func (s *source) history(ctx context.Context, client *adminapi.Client, group *topology.Shard, request replica.HistoryRequest, use func(io.Reader) error) (used error) {
-	err := s.try(group, false, func(r *topology.Replica) error {
+	err := s.try(group, func(r *topology.Replica) error {
 		request.Cluster, request.Replica, request.EvenFromLeader = client.Cluster.ID, r.ID, r.ID == s.leader
 		answer, err := post(ctx, client, r, "/history", request)
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/klauspost/compress/s2"
 
@@ -56,7 +57,7 @@ func checkOnlyOurs(files disk.FS, dir string) error {
 	}
 	isState := func(name string) bool { return filepath.Ext(name) == ".state" }
 	for _, name := range names {
-		if !isState(name) && filepath.Ext(name) != unfinished && (name != clusterFile || !slices.ContainsFunc(names, isState)) {
+		if !isState(name) && filepath.Ext(name) != unfinished && !strings.HasPrefix(name, markPrefix) && (name != clusterFile || !slices.ContainsFunc(names, isState)) {
 			return fmt.Errorf("%s holds other files, such as %q: name a new directory", dir, name)
 		}
 	}
@@ -71,12 +72,15 @@ func (d *Draft) save(name string, write func(io.Writer) error) error {
 func (d *Draft) Add(like Shard, store *state.Store) error {
 	saved, hash, snapshot := Shard{Name: like.Name, Owns: like.Owns, StateSummary: replica.Summarize(store.Stats())}, sha256.New(), store.Snapshot()
 	defer snapshot.Close()
-	err := d.save(saved.file(), func(w io.Writer) error {
+	if err := snapshot.TrimDictionaries(func() error { return nil }); err != nil {
+		return err
+	}
+	err := d.save(saved.File(), func(w io.Writer) error {
 		compressed := s2.NewWriter(io.MultiWriter(w, hash))
 		_, err := snapshot.WriteTo(compressed)
 		return cmp.Or(err, compressed.Close())
 	})
-	info, missing := os.Stat(filepath.Join(d.dir, saved.file()))
+	info, missing := os.Stat(filepath.Join(d.dir, saved.File()))
 	if err = cmp.Or(err, missing); err == nil {
 		saved.Bytes, saved.SHA256 = info.Size(), hex.EncodeToString(hash.Sum(nil))
 		d.Shards = append(d.Shards, saved)
@@ -97,8 +101,8 @@ type Setting struct {
 	Removals adminapi.Removals `json:"removals,omitempty"`
 }
 
-// SettingOf asks a running cluster for its Setting.
-func SettingOf(ctx context.Context, client *adminapi.Client) (Setting, error) {
+// SettingOf asks a running cluster for its Setting. latest has the catalog's latest copy, if any machine answers.
+func SettingOf(ctx context.Context, client *adminapi.Client, latest adminapi.Supervisor) (Setting, error) {
 	cluster := client.Cluster
 	for _, shard := range cluster.Restriping() { // a restore has only the stripes that were saved
 		var err error
@@ -106,8 +110,8 @@ func SettingOf(ctx context.Context, client *adminapi.Client) (Setting, error) {
 			return Setting{}, err
 		}
 	}
-	layout, err := cluster.WithAdmission(runningRules(ctx, client)).Encode()
-	return Setting{string(layout), client.Removals(ctx)}, err
+	layout, err := cluster.WithAdmission(runningRules(ctx, client, latest)).Encode()
+	return Setting{string(layout), latest.Removals()}, err
 }
 
 // Finish writes the manifest.

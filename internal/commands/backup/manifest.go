@@ -57,7 +57,8 @@ type Shard struct {
 	SHA256 string `json:"sha256"`
 }
 
-func (s Shard) file() string { return filepath.Base(s.Name) + ".state" }
+// File returns the name of the shard's file.
+func (s Shard) File() string { return filepath.Base(s.Name) + ".state" }
 
 func readManifest(dir string) (Manifest, error) {
 	var m Manifest

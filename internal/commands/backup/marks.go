@@ -33,6 +33,9 @@ func (m Manifest) firstEpoch(dir string, now time.Time) (uint64, error) {
 	return epoch, err
 }
 
+// NoteRestore tells later restores of the backup that its cluster has since begun an epoch.
+func (d *Draft) NoteRestore(epoch uint64) error { return d.leaveMark(d.dir, epoch) }
+
 // leaveMark notes a restore that begins in an epoch.
 func (m Manifest) leaveMark(dir string, epoch uint64) error {
 	for _, shard := range m.Shards {

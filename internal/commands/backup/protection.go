@@ -44,9 +44,9 @@ func Removals(dir string) []string {
 	return manifest.Removals.Names()
 }
 
-// runningRules returns rules that deny whatever a router or a machine with replicas does. The
+// runningRules returns rules that deny whatever the catalog, a router or a machine with replicas does. The
 // caller's file may be old, so its rules count only if none of them answers.
-func runningRules(ctx context.Context, client *adminapi.Client) access.Config {
+func runningRules(ctx context.Context, client *adminapi.Client, latest adminapi.Supervisor) access.Config {
 	var addresses []string
 	for _, m := range adminapi.Stores(client.Cluster) {
 		addresses = append(addresses, m.AdminAddress)
@@ -59,6 +59,9 @@ func runningRules(ctx context.Context, client *adminapi.Client) access.Config {
 		return client.Cluster.Admission
 	}
 	var rules access.Config
+	if file, err := client.Cluster.ParseLater([]byte(latest.State.File)); err == nil && latest.Leads { // those that answer may be behind
+		rules = file.Admission
+	}
 	for _, address := range addresses {
 		if answer, ok := answers[address]; ok {
 			rules = answer.And(rules)

@@ -65,6 +65,11 @@ func (s Shard) Load(dir string, open Opener) (store *state.Store, err error) {
 	return store, err
 }
 
+// CheckSum reads the shard's file, and fails unless it is the one that was saved.
+func (s Shard) CheckSum(dir string, open Opener) error {
+	return s.readBy(open, dir, func(*s2.Reader) error { return nil })
+}
+
 func (s Shard) copy(dir string, w io.Writer) error {
 	const decoders = 2
 	return s.read(dir, func(r *s2.Reader) error {
@@ -79,7 +84,7 @@ func (s Shard) read(dir string, use func(*s2.Reader) error) error {
 }
 
 func (s Shard) readBy(open Opener, dir string, use func(*s2.Reader) error) error {
-	name := filepath.Join(dir, s.file())
+	name := filepath.Join(dir, s.File())
 	file, err := open(name)
 	if err != nil {
 		return err
@@ -141,7 +146,7 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 			return replica.Found(cluster, id, dataDir)
 		}
 		runsOn := func(shard *topology.Shard) bool {
-			return rejoins && shard.From != nil && shard != group.Served() && shard.From != group.Served()
+			return rejoins && shard.From != nil && shard != group.Served()
 		}
 		if err := manifest.fits(cluster, runsOn); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
@@ -155,12 +160,12 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 			}
 		}
 		began := time.Now()
-		parts := manifest.parts(group.Served())
-		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has parts of its leases
+		parts, left := manifest.parts(manifest.beforeSplits(cluster, group.Served(), runsOn)), manifest.splitOff(cluster, group.Served())
+		if parts == nil && (left != nil || len(merged) > 0 && group == cluster.Default()) { // the default shard knows who has parts of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
 		ended := manifest.EndedLeases
-		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, group, w) }
+		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, left, group, w) }
 		if parts == nil {
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 			write = func(w io.Writer) error {
@@ -174,7 +179,7 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		}
 		lacked := slices.Contains(empty, group.Served().Name)
 		if lacked {
-			write = func(w io.Writer) error { return rebuild(dir, nil, nil, nil, group, w) }
+			write = func(w io.Writer) error { return rebuild(dir, nil, nil, nil, nil, group, w) }
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
@@ -226,6 +231,15 @@ func (m Manifest) fits(cluster *topology.Cluster, runsOn func(*topology.Shard) b
 		}
 	}
 	return nil
+}
+
+// splitOff returns what tells the keys that splits have taken from a shard since the backup, or nil if none has.
+func (m Manifest) splitOff(cluster *topology.Cluster, shard *topology.Shard) func(key []byte) bool {
+	takers := slices.DeleteFunc(slices.Clone(cluster.Served()), func(s *topology.Shard) bool { return m.find(s.Name) >= 0 || m.parts(s) != nil })
+	if !slices.ContainsFunc(takers, func(s *topology.Shard) bool { return s.From == shard }) {
+		return nil
+	}
+	return func(key []byte) bool { return slices.Contains(takers, cluster.Owner(key)) }
 }
 
 // beforeSplits returns a shard with those of its listed prefixes that shards which run on have taken since the backup.

@@ -51,11 +51,14 @@ func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
 const orderOwns, stripeOwns = "the order of ", "stripe "
 
 // rebuild writes the state of one Raft group, with the keys that are its own among the parts'. It holds one part at a time.
-func rebuild(dir string, parts []Shard, merged map[string]string, ended []state.EndedLease, group *topology.Shard, w io.Writer) error {
+// left, unless it is nil, tells the keys that are now another shard's.
+func rebuild(dir string, parts []Shard, merged map[string]string, ended []state.EndedLease, left func(key []byte) bool, group *topology.Shard, w io.Writer) error {
 	store := replica.EmptyState(group)
 	defer store.Close()
 	stripes := len(group.Served().Stripes)
-	wanted := func(key []byte) bool { return stripes == 0 || topology.StripeOf(key, stripes) == group.Stripe }
+	wanted := func(key []byte) bool {
+		return (stripes == 0 || topology.StripeOf(key, stripes) == group.Stripe) && (left == nil || !left(key))
+	}
 	result, ordered := state.NewRebuild(store), int64(0)
 	for _, part := range parts {
 		if part.isStripe() && (len(group.Stripes) > 0 || len(parts)-1 == stripes && part.Owns != owns(group)) {

@@ -66,7 +66,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if len(manifest.Shards) == 0 {
 		return manifest.checkWhole(dir)
 	}
-	setting, err := SettingOf(ctx, client)
+	setting, err := SettingOf(ctx, client, client.Catalog().Latest(ctx))
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
 	for _, source := range sources {
-		err := save(saved.file(), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
+		err := save(saved.File(), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
 		if err == nil || ctx.Err() != nil {
 			return saved, err
 		}

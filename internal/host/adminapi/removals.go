@@ -1,7 +1,6 @@
 package adminapi
 
 import (
-	"context"
 	"maps"
 	"slices"
 )
@@ -14,10 +13,10 @@ func (r Removals) Names() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(r)), func(name string) bool { return r[name]%2 == 0 })
 }
 
-// Removals returns those of the catalog's latest copy.
-func (c *Client) Removals(ctx context.Context) Removals {
+// Removals returns those of the supervisor's copy of the catalog.
+func (s Supervisor) Removals() Removals {
 	removals := Removals{}
-	for _, name := range c.Catalog().Latest(ctx).State.Removed {
+	for _, name := range s.State.Removed {
 		removals[name] = 1
 	}
 	return removals

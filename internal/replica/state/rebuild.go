@@ -29,6 +29,7 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s := b.store
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
 	s.moves.guard.MoveState, s.leases.lastSerial = source.moves.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
+	s.moves.guard.lapse(math.MaxInt64) // the run that would confirm a fence belongs to the old cluster, and so does its clock
 	s.leases.numbered = append(s.leases.numbered, source.leases.numbered...)
 	for l := range source.leases.byID.Scan {
 		switch l.date = source.leases.sparedThrough(l); {
@@ -37,7 +38,7 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 		case s.stripe != nil:
 			l = lease{id: l.id, ttl: l.told().TTL, deadline: math.MaxInt64}
 		case l.deadline != 0:
-			l.deadline = max(l.deadline-source.clock, 1)
+			l.deadline = max(l.deadline-source.leases.now(), 1)
 		}
 		if held, ok := s.leases.get(l.id); ok {
 			if held.isPart() != l.isPart() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -17,7 +18,12 @@ type Replay struct {
 	groups       []*Store      // the shard's own, and then those of any stripes
 	dictionaries []packing.Set // that each group held when it gave its latest changes
 	renamed      []byte
+
+	MadeUp []int64 // the TTL leases to which Finish has given UnknownTTL
 }
+
+// UnknownTTL is for a lease that keys have, and no moment shows. Keys that stay too long can be deleted, and those that go too soon are lost.
+const UnknownTTL = 24 * time.Hour
 
 // NewReplay takes stores that nobody else uses.
 func NewReplay(groups []*Store) *Replay {
@@ -82,7 +88,7 @@ func (k *keys) forgetHistory(revision int64) {
 }
 
 // Finish leaves the shard at a revision that lies between two moments, and deletes the ranges whose changes were left out.
-// The TTL leases are those of the later moment, and any that ended before it and still have keys.
+// The TTL leases are those of the later moment, and any that ended before it and still have keys. None ends sooner than it could have at that revision.
 func (r *Replay) Finish(revision int64, before, after Moment, leftOut []shardapi.KeyRange) error {
 	shard, final := r.groups[0], revision
 	earlier, err := shard.leasesAt(before)
@@ -91,7 +97,15 @@ func (r *Replay) Finish(revision int64, before, after Moment, leftOut []shardapi
 		return err
 	}
 	shard.leases, shard.clock = later, after.Clock
-	shard.moves.guard.Fences, shard.moves.guard.Advisories = after.Gates.Fences, after.Gates.Advisories
+	for l := range shard.leases.byID.Copy().Scan {
+		if !l.untimed() && !l.closed && before.Clock < after.Clock {
+			l.deadline = max(l.deadline, min(l.renewedAt(after.Clock), l.deadline+after.Clock-before.Clock))
+			shard.leases.set(l)
+		}
+	}
+	if shard.moves.guard.Advisories = after.Gates.Advisories; len(shard.moves.guard.Fences) > 0 { // only the copy says when a fence lapses
+		shard.moves.guard.Fences = after.Gates.Fences
+	}
 	for _, s := range r.groups {
 		for _, keys := range leftOut {
 			if s.db.DeleteRange(keys, revision+1) > 0 {
@@ -99,9 +113,14 @@ func (r *Replay) Finish(revision int64, before, after Moment, leftOut []shardapi
 			}
 		}
 		for id := range s.db.Leases {
-			l, known := earlier.get(id)
-			if !known { // it began and ended between the two
-				l = lease{id: id, ttl: minTTL, deadline: max(shard.clock, 1)}
+			l, known := shard.leases.get(id)
+			if !known {
+				if l, known = earlier.get(id); !known { // it began and ended between the two
+					l, r.MadeUp = lease{id: id, ttl: int64(UnknownTTL.Seconds())}, append(r.MadeUp, id)
+				}
+				if !l.untimed() { // it may have been kept alive since
+					l.deadline = max(l.deadline, l.renewedAt(after.Clock))
+				}
 			}
 			for _, holder := range []*Store{shard, s} {
 				if _, ok := holder.leases.get(id); !ok {
@@ -114,6 +133,11 @@ func (r *Replay) Finish(revision int64, before, after Moment, leftOut []shardapi
 		err = cmp.Or(err, s.change(func() { s.forgetHistory(final) }))
 	}
 	return err
+}
+
+// renewedAt returns the deadline of a lease that is kept alive at a time.
+func (l lease) renewedAt(now time.Duration) time.Duration {
+	return after(now, time.Duration(l.ttl)*time.Second)
 }
 
 func (s *Store) leasesAt(m Moment) (leases, error) {

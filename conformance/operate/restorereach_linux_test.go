@@ -1,0 +1,130 @@
+package operate
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// The trial's file still lists the machine of the live routers.
+func TestATrialRestoreTakesNoMachineOfALiveCluster(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	saved, stores := filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	put(t, client, "key", "saved")
+	f.change("backup", saved)
+	put(t, client, "key", "live")
+
+	lineage := func() string {
+		return regexp.MustCompile(`"lineage":\{.*?\}`).FindString(read(t, filepath.Join(f.Dir, "edge", "host.json")))
+	}
+	live := lineage()
+	f.restoreElsewhere(saved, stores)
+	f.waitUntil("the trial to claim the routers", func() bool { return f.Printed("its own cluster may be alive") > 0 || lineage() != live })
+	expect(t, client, "key", "live")
+
+	resume := f.pauseMachines(stores...)
+	time.Sleep(2 * twoRoundsOfAsking)
+	resume()
+	expect(t, client, "key", "live")
+
+	f.stopEach(stores) // which makes it a real restore
+	f.waitUntil("the routers to join the restore", func() bool { return lineage() != live })
+	expect(t, client, "key", "saved")
+}
+
+func TestMachinesThatARestoreNeverReaches(t *testing.T) {
+	t.Parallel()
+	f, saved, all := foundOneShard(t), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	f.change("backup", saved)
+	f.stopEach(all)
+	f.restoreElsewhere(saved, all).waitReady()
+	f.startEach(all)
+	_, err := f.Dial(nil, f.waitReady().Endpoints...).Put(patient(t), "key", "abandoned")
+	var served error
+	if !errors.Is(err, context.DeadlineExceeded) {
+		check(t, err)
+		served = errors.New("they acknowledged a write")
+	}
+	knownbug.Shows(t, "machines that a restore never reaches go on as a cluster", served)
+}
+
+// restoreElsewhere restores some machines at another address, by the same file.
+func (f *fleet) restoreElsewhere(saved string, names []string) *fleet {
+	other := &fleet{harness.New(f.t, harness.Options{Config: small}), f.t, map[string]*harness.Process{}}
+	write(f.t, other.ConfigFile, strings.ReplaceAll(read(f.t, f.ConfigFile), "address: 127.0.0.1}", "address: 127.0.0.2}"))
+	for _, name := range names {
+		other.start(name, "--restore", saved)
+	}
+	return other
+}
+
+func TestATrialRestoreByTheManual(t *testing.T) {
+	t.Parallel()
+	f, saved := foundOneShard(t), filepath.Join(t.TempDir(), "backup")
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	put(t, client, "key", "saved")
+	f.change("backup", saved)
+	put(t, client, "key", "live")
+
+	trial := newFleet(t)
+	trial.edit(small, "shards: [default]\n")
+	run(t, trial.Cluster, "plan", trial.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		trial.start(name, "--restore", saved)
+	}
+	expect(t, trial.Dial(nil, trial.waitReady().Endpoints...), "key", "saved")
+	expect(t, client, "key", "live")
+}
+
+func TestARestoreThatFailedMustBeRepeated(t *testing.T) {
+	t.Parallel()
+	f, saved, all := foundFleet(t), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
+	f.change("backup", saved)
+	short := copyOf(t, saved)
+	check(t, os.Truncate(filepath.Join(short, "default.state"), 20))
+	f.wipe(all...)
+	refused(t, f.Cluster, "default.state", f.args("a", "--restore", short)...)
+	refused(t, f.Cluster, "did not finish", f.args("a")...)
+	refused(t, f.Cluster, "did not finish", f.args("a", "--init")...)
+	for _, name := range all {
+		f.start(name, "--restore", saved)
+	}
+	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
+
+	local := harness.New(t, harness.Options{Config: small})
+	refused(t, local, "default.state", append(local.UpArgs(), "--restore", short)...)
+	refused(t, local, "did not finish", local.UpArgs()...)
+}
+
+func TestARestoreWithAFixedCommandLine(t *testing.T) {
+	t.Parallel()
+	f, saved, all := foundOneShard(t), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	put(t, client, "key", "saved")
+	f.change("backup", saved)
+	put(t, client, "key", "abandoned")
+	for _, name := range all {
+		f.stop(name)
+		dir := filepath.Join(f.Dir, name)
+		check(t, os.Rename(dir, dir+".aside"))
+		check(t, os.CopyFS(filepath.Join(dir, "restore"), os.DirFS(saved)))
+	}
+	f.startEach(all)
+	client = f.Dial(nil, f.waitReady().Endpoints...)
+	expect(t, client, "key", "saved")
+	put(t, client, "key", "later")
+	f.stopEach(all)
+	f.startEach(all)
+	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "later")
+	run(t, f.Cluster, "verify", awaitFiles(t, filepath.Join(f.Dir, "a", "restored-*"), 1)[0])
+}
