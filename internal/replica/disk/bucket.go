@@ -59,6 +59,9 @@ func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 	b.reportedAt.Store(at)
 	if b.isLate(took) { // one stall is late for every replica on the disk, and counts once
 		b.late.Add(min(int64(took), max(at-b.lateUntil.Swap(at), 0)))
+		if paidAt := b.paidAt.Load(); paidAt < at { // what writers have saved up in this stall would cause the next
+			b.paidAt.CompareAndSwap(paidAt, at)
+		}
 	}
 
 	start := b.windowStart.Load()
@@ -89,10 +92,15 @@ func (b *bucket) allowed(now time.Time) int64 {
 // stepBytes returns how much a writer may hand the disk at once: little enough that a
 // critical sync behind it is not late, and enough that the syncs of steps do not slow the writer.
 func (b *bucket) stepBytes(now time.Time) int {
-	const least, most = 64 << 10, 2 << 20
-	rate := b.allowed(now)
-	if rate == 0 {
+	const most = 2 << 20
+	rate, least := b.allowed(now), int64(128<<10)
+	switch {
+	case rate == 0:
 		return most
+	case rate < restingRate:
+		least = 64 << 10
+	case b.operations.provisioned.Load() > 0:
+		least = 2 * operationBytes
 	}
 	return int(min(max(scale(rate/2, (500*time.Microsecond+time.Duration(b.usual.Load())).Seconds()), least), most))
 }

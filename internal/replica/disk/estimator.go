@@ -19,7 +19,7 @@ import (
 // without this disk, since probing then delays nobody.
 type estimator struct {
 	capacity atomic.Int64 // bytes a second; 0 unless the disk has lately been full
-	limit    atomic.Int64 // bytes a second; 0 for topRate
+	limit    atomic.Int64 // bytes a second; 0 for restingRate
 
 	climb, climbed atomic.Int64 // how long the way back to the capacity takes, and how much of that is over
 
@@ -30,8 +30,11 @@ type estimator struct {
 const (
 	topRate   = 2 << 30
 	leastRate = 2 << 20
+	// A rate that writers do not use sinks to restingRate, by sinking in each window. So a burst meets an unknown limit from near by.
+	restingRate, sinking = 48 << 20, 0.97
 
 	fullShare   = 0.6 // of a window
+	metShare    = 0.2 // of one in which the disk was offered more than its known capacity, and delivered about that
 	fullWindows = 3
 	backOff     = 0.85
 
@@ -59,23 +62,27 @@ func perSecond(bytes int64, in time.Duration) int64 {
 	return scale(bytes, 1/max(in, time.Microsecond).Seconds())
 }
 
-func (e *estimator) rate() int64 { return max(cmp.Or(e.limit.Load(), topRate), leastRate) }
+func (e *estimator) rate() int64 { return max(cmp.Or(e.limit.Load(), restingRate), leastRate) }
 
 // step adjusts the rate after a window. It reports whether syncs were late for a reason that a lower rate would not cure.
 func (e *estimator) step(w window) (blameless bool) {
-	if w.late < time.Duration(scale(int64(w.length), fullShare)) {
+	capacity, rate, share := e.capacity.Load(), e.rate(), fullShare
+	expected := capacity > 0 && rate > capacity
+	if used := perSecond(w.bytes, w.length); expected && used > scale(capacity, backOff) && scale(used, backOff) < capacity {
+		share = metShare
+	}
+	if w.late < time.Duration(scale(int64(w.length), share)) {
 		e.run.Store(0)
 		e.rise(w)
 		return false
 	}
-	capacity, rate := e.capacity.Load(), e.rate()
 	if e.run.Add(1) == 1 {
 		e.runBytes.Store(0)
 		e.runFor.Store(0)
 		return false
 	}
 	delivered := perSecond(e.runBytes.Add(w.bytes), time.Duration(e.runFor.Add(int64(w.length))))
-	if expected := capacity > 0 && rate > capacity; e.run.Load() < fullWindows && !expected {
+	if e.run.Load() < fullWindows && !expected {
 		return false
 	}
 	if e.run.Store(0); delivered < leastRate || delivered > scale(rate, 0.95) {
@@ -110,6 +117,8 @@ func (e *estimator) rise(w window) {
 		e.limit.Store(scale(e.capacity.Load(), backOff+(1-backOff)*float64(climbed)/float64(climb)))
 	case rate < headroom*used:
 		e.limit.Store(min(scale(rate, leap), topRate))
+	case rate > max(restingRate, scale(used, headroom*leap)):
+		e.limit.Store(max(scale(rate, sinking), restingRate))
 	}
 	if climbed > climb+int64(forgetAfter) {
 		e.capacity.Store(0)
