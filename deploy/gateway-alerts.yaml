@@ -1,11 +1,15 @@
 # Each alert has a row in docs/gateway.md. The scrape job must be named keyspace-gateway.
+# A rate needs two scrapes in its range. The ranges of 150 s serve a job that is scraped as seldom as once a minute.
 groups:
   - name: keyspace-gateway
     interval: 5s
     rules:
       - alert: KeyspaceGatewayLeasesFailing
         expr: |
-          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=~"no_room|unsent|lost"}[30s])) > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s]))
+          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost"}[30s])
+            or rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost"}[150s]))
+          > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s])
+            or rate(keyspace_gateway_requests_total{kind="lease"}[150s]))
         for: 0s
         labels: {severity: page}
         annotations:
@@ -14,7 +18,8 @@ groups:
 
       - alert: KeyspaceGatewayLeasesSlow
         expr: |
-          histogram_quantile(0.99, sum by (le) (rate(keyspace_gateway_request_seconds_bucket{kind="lease"}[30s]))) > 0.1
+          histogram_quantile(0.99, sum by (le) (rate(keyspace_gateway_request_seconds_bucket{kind="lease"}[30s])
+            or rate(keyspace_gateway_request_seconds_bucket{kind="lease"}[150s]))) > 0.1
         for: 45s
         labels: {severity: page}
         annotations:
@@ -41,7 +46,8 @@ groups:
 
       - alert: KeyspaceGatewayShedding
         expr: |
-          sum(rate(keyspace_gateway_requests_total{kind="event", outcome="shed"}[1m])) > 1
+          sum(rate(keyspace_gateway_requests_total{kind="event", outcome="shed"}[1m])
+            or rate(keyspace_gateway_requests_total{kind="event", outcome="shed"}[150s])) > 1
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -28,6 +28,14 @@ func read(t *testing.T, path string) []byte {
 	return text
 }
 
+type alertRule struct{ Alert, Expr string }
+
+func alertRules(t *testing.T, path string) []alertRule {
+	var alerts struct{ Groups []struct{ Rules []alertRule } }
+	check(t, yaml.Unmarshal(read(t, path), &alerts))
+	return alerts.Groups[0].Rules
+}
+
 func shippedQueries(t *testing.T) (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
@@ -38,13 +46,7 @@ func shippedQueries(t *testing.T) (queries []string) {
 			queries = append(queries, target.Expr)
 		}
 	}
-	var alerts struct {
-		Groups []struct {
-			Rules []struct{ Alert, Expr string }
-		}
-	}
-	check(t, yaml.Unmarshal(read(t, "deploy/prometheus-alerts.yaml"), &alerts))
-	for _, rule := range alerts.Groups[0].Rules {
+	for _, rule := range alertRules(t, "deploy/prometheus-alerts.yaml") {
 		queries = append(queries, rule.Expr)
 		if !strings.Contains(string(read(t, "docs/monitoring.md")), "### "+rule.Alert+"\n") {
 			t.Errorf("%s has no runbook entry", rule.Alert)
