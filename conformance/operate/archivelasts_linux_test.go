@@ -84,6 +84,29 @@ func TestAnOutageLeavesAnArchivesRulesAlone(t *testing.T) {
 	}
 }
 
+func TestARevisionFromAPauseKeepsTheRulesOfThatPause(t *testing.T) {
+	t.Parallel()
+	f, archive, saved := foundOneShard(t), t.TempDir(), t.TempDir()
+	follow := f.followByCopy(archive)
+	follower := follow()
+	f.putAndAwaitArchived(archive, "before")
+	interrupt(t, follower)
+	f.edit("shards: [default]", "shards: [default]\nadmission: {rules: [{prefix: /hidden/, deny: true}]}")
+	f.change("apply")
+	client := f.Dial(nil, f.file().Endpoints(nil)...)
+	put(t, client, "key", "wanted")
+	_, revision := liveKeys(t, client, "key")
+	put(t, client, "key", "mistaken")
+	follow()
+	f.putAndAwaitArchived(archive, "after")
+	run(t, f.Cluster, "extract", archive, saved, fmt.Sprint("--revision=default=", revision))
+	local := harness.New(t, harness.Options{Config: loneDefault})
+	if !strings.Contains(read(t, filepath.Join(saved, "cluster.yaml")), "/hidden/") {
+		t.Fatal("the backup lacks a rule that was in force at its revision")
+	}
+	refused(t, local, "denied", append(local.UpArgs(), "--restore", saved)...)
+}
+
 func TestAnArchiveTellsOfARestoreWhoseClockWasAhead(t *testing.T) {
 	t.Parallel()
 	f, archive, all := foundOneShard(t), t.TempDir(), []string{"a", "b", "c"}

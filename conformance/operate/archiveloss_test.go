@@ -3,6 +3,7 @@ package operate
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,4 +51,30 @@ func TestAnArchiveThatLosesACopy(t *testing.T) {
 		}
 		interrupt(t, follower)
 	})
+}
+
+// Every file is whole, but the copy is another cluster's.
+func TestVerifyReplaysAnArchivesChanges(t *testing.T) {
+	t.Parallel()
+	var c *harness.Cluster
+	var lists []string
+	for _, versions := range []int{1, 0} {
+		c = harness.Start(t, harness.Options{Config: loneDefault})
+		for range versions {
+			put(t, c.Client(""), "key", "copied")
+		}
+		archive := t.TempDir()
+		follower := c.Follow(archive)
+		c.AwaitArchived(archive)
+		put(t, c.Client(""), "key", "changed")
+		c.AwaitArchived(archive)
+		interrupt(t, follower)
+		lists = append(lists, awaitFiles(t, filepath.Join(archive, "default", "*.copy"), 1)[0])
+	}
+	stateOf := func(list string) string { return filepath.Join(strings.TrimSuffix(list, ".copy"), "default.state") }
+	write(t, lists[0], read(t, lists[1]))
+	write(t, stateOf(lists[0]), read(t, stateOf(lists[1])))
+	archive := filepath.Dir(filepath.Dir(lists[0]))
+	refused(t, c, "after version", "extract", archive, t.TempDir())
+	refused(t, c, "after version", "verify", archive)
 }

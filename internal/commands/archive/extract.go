@@ -29,6 +29,9 @@ func Extract(ctx context.Context, s Storage, w Wanted, dir string, progress io.W
 			}
 		}
 	}
+	if err := c.addDenials(ctx); err != nil {
+		return err
+	}
 	draft, err := backup.Begin(disk.OS(), dir)
 	if err != nil {
 		return err
@@ -53,7 +56,7 @@ func Extract(ctx context.Context, s Storage, w Wanted, dir string, progress io.W
 				keys += store.Stats().Keys
 			}
 			for _, id := range r.MadeUp {
-				_, _ = fmt.Fprintf(progress, "The TTL lease %016x began and ended between two moments of %s, so its TTL is unknown. It gets %v: revoke it if its keys should go sooner.\n", id, shard.Name, state.UnknownTTL)
+				_, _ = fmt.Fprintf(progress, "The TTL lease %016x began and ended between two moments of %s, so its TTL is unknown. It gets %v: revoke it at that shard's port if its keys should go sooner.\n", id, shard.Name, state.UnknownTTL)
 			}
 			return nil
 		})

@@ -32,12 +32,13 @@ type Options struct {
 // A follower keeps an archive's settings current, and has a shardFollower for each shard.
 type follower struct {
 	Options
-	cluster     string // its ID
-	turn        *turn
-	view        atomic.Pointer[view] // nil until the cluster of a new archive has answered
-	lastSetting stamp
-	shards      sync.Map // of *shardFollower, by name
-	running     sync.WaitGroup
+	cluster      string // its ID
+	turn         *turn
+	view         atomic.Pointer[view] // nil until the cluster of a new archive has answered
+	lastSetting  stamp
+	hasMetLeader bool     // of the catalog
+	shards       sync.Map // of *shardFollower, by name
+	running      sync.WaitGroup
 }
 
 // Follow adds a cluster's changes to an archive until ctx ends. Once it has begun, it logs any failure that may pass, and tries again.

@@ -22,6 +22,9 @@ type replay struct {
 }
 
 func (r *replay) begin(h head, moment []byte) (err error) {
+	if h.Basis.Stripes+1 != len(r.stores) {
+		return fmt.Errorf("it is of %d stripes, and its full copy of %d", h.Basis.Stripes, len(r.stores)-1)
+	}
 	if r.head, r.before = h, r.after; h.Alone {
 		r.after = state.Moment{}
 	}

@@ -70,3 +70,27 @@ func (l leftOut) coversAll(keys shardapi.Ownership) bool {
 func prefixRange(prefix string) shardapi.KeyRange {
 	return shardapi.KeyRange{Start: []byte(prefix), End: etcdwire.PrefixEnd(prefix)}
 }
+
+// addDenials has the choice's layout deny all that may have been denied at any shard's moment.
+// A rule reaches the archive some seconds after it came into force, or else at the end of a pause.
+func (c *choice) addDenials(ctx context.Context) error {
+	times := []stamp{c.at}
+	for _, p := range c.named {
+		times = append(times, p.at, p.last().at)
+	}
+	rules := c.cluster.Admission
+	for _, at := range slices.Sorted(slices.Values(times)) {
+		for _, at := range []stamp{at, stampOf(at.time().Add(settingEvery + segmentEvery))} {
+			// The moment's own setting has been read, and damage to another does not bar it.
+			if _, then, err := c.settingAt(ctx, c.Storage, at); err == nil && then.Admission.LiftedBy(rules) != "" {
+				rules = rules.And(then.Admission)
+			}
+		}
+	}
+	if rules.Equal(c.cluster.Admission) {
+		return nil
+	}
+	layout, err := c.cluster.WithAdmission(rules).Encode()
+	c.Layout = string(layout)
+	return err
+}

@@ -27,7 +27,7 @@ type turn struct {
 
 const (
 	turnSuffix = ".follower"
-	// A follower that works adds a segment to each shard within this time.
+	// A follower that works adds two segments to each shard within this time.
 	growsWithin = 5 * segmentEvery / 2
 )
 
@@ -68,7 +68,7 @@ func lastMark(names []string) (last string) {
 	return last
 }
 
-// grows watches the folders among some names for a new file.
+// grows watches the folders among some names for new files.
 func grows(ctx context.Context, s Storage, names []string) (bool, error) {
 	ends := map[string]string{}
 	for _, folder := range names {
@@ -86,7 +86,7 @@ func grows(ctx context.Context, s Storage, names []string) (bool, error) {
 		pause.For(ctx, growsWithin)
 	}
 	for folder, end := range ends {
-		if added, err := s.ListIn(ctx, folder, end); err != nil || len(added) > 0 {
+		if added, err := s.ListIn(ctx, folder, end); err != nil || len(added) > 1 { // one may have been on its way from a follower that is dead
 			return true, err
 		}
 	}

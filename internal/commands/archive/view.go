@@ -55,7 +55,7 @@ func (f *follower) resumeView(ctx context.Context, found contents) error {
 func (f *follower) updateView(ctx context.Context) error {
 	old := f.view.Load()
 	own, unusable := f.Connect()
-	var ways []*adminapi.Client // in this order, so that a cluster which works is not left for a restore at its former addresses
+	var ways []*adminapi.Client
 	if old != nil {
 		if ways = append(ways, old.client); old.client.Trust != nil {
 			_, _ = old.client.Trust.Reload() // Connect has read the files that count
@@ -66,9 +66,13 @@ func (f *follower) updateView(ctx context.Context) error {
 		if own.Cluster.ID != f.cluster {
 			return errOtherCluster
 		}
-		ways = append(ways, own)
+		// At the start the flags choose between a restore and the machines that it left behind. From then on, a cluster that works is not left.
+		if ways = append(ways, own); !f.hasMetLeader {
+			slices.Reverse(ways)
+		}
 	}
 	client, latest, err := adminapi.Find(ctx, ways...)
+	f.hasMetLeader = f.hasMetLeader || latest.Leads
 	switch {
 	case client == nil:
 		return errors.Join(unusable, err)
