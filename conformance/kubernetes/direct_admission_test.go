@@ -133,6 +133,20 @@ func (d *directTest) lateBody(t *testing.T) {
 	time.Sleep(clearance.Freshness)
 }
 
+// webhookThatRefusesTheNode returns the apiservers' flags for an authorization webhook.
+func (d *directTest) webhookThatRefusesTheNode(t *testing.T) []string {
+	webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var review authorization.SubjectAccessReview
+		_ = json.NewDecoder(r.Body).Decode(&review)
+		review.Status.Denied = review.Spec.User == "system:node:"+directNode
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(review)
+	}))
+	t.Cleanup(webhook.Close)
+	config := d.file("webhook.yaml", fmt.Sprintf("{apiVersion: v1, kind: Config, current-context: a, contexts: [{name: a, context: {cluster: a}}], clusters: [{name: a, cluster: {server: %q}}]}", webhook.URL))
+	return []string{"--authorization-webhook-version=v1", "--authorization-webhook-config-file=" + config}
+}
+
 // TestDirectFollowsTheAPIServers starts the apiservers again and again with flags that the gateway is not told of.
 func TestDirectFollowsTheAPIServers(t *testing.T) {
 	d := startDirectTest(t)
@@ -140,7 +154,7 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 	// An apiserver that has just started gets every write. So each case waits until the gateway has logged its objection.
 	restart := func(t *testing.T, objection string, flags ...string) {
 		d.plane.restart(slices.Concat(d.flags, flags)...)
-		eventually(t, patience, "the gateway to log "+objection, func() bool { return strings.Contains(d.gateway.log(t), objection) })
+		d.gateway.awaitLog(t, objection)
 	}
 
 	t.Run("OneFreezes", func(t *testing.T) {
@@ -175,16 +189,7 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		}
 	})
 	t.Run("AuthorizationWebhook", func(t *testing.T) {
-		webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			var review authorization.SubjectAccessReview
-			_ = json.NewDecoder(r.Body).Decode(&review)
-			review.Status.Denied = review.Spec.User == "system:node:"+directNode
-			w.Header().Set("Content-Type", "application/json")
-			_ = json.NewEncoder(w).Encode(review)
-		}))
-		defer webhook.Close()
-		config := d.file("webhook.yaml", fmt.Sprintf("{apiVersion: v1, kind: Config, current-context: a, contexts: [{name: a, context: {cluster: a}}], clusters: [{name: a, cluster: {server: %q}}]}", webhook.URL))
-		restart(t, "may refuse single nodes", "--authorization-mode=Webhook,Node,RBAC", "--authorization-webhook-version=v1", "--authorization-webhook-config-file="+config)
+		restart(t, "may refuse single nodes", append(d.webhookThatRefusesTheNode(t), "--authorization-mode=Webhook,Node,RBAC")...)
 		d.awaitWays(t, refused, refused)
 	})
 	t.Run("AdmissionPlugin", func(t *testing.T) {

@@ -80,11 +80,16 @@ func startDirectTestOn(t *testing.T, store *harness.Cluster, apiserverFlags ...s
 	d.run(t, "-n kube-public create --validate=false -f ../../deploy/gateway-direct-rbac.yaml")
 	createNamespace(t, d.plane.client(0, adminToken), shop)
 	d.plane.gatewayFlags = directFlags(d.store, d.file("audit.yaml", logsNothing), d.file("encryption.yaml", encryptsSecrets))
-	d.gateway = d.plane.startGateway(d.plane.apiservers...)
-	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.plane.issue("system:node:"+directNode, "system:nodes")})
+	d.startGateway()
 	d.lease = createNode(t, d.node, directNode)
 	d.awaitWays(t, "direct", "direct")
 	return d
+}
+
+// startGateway starts the gateway, and connects the node to it.
+func (d *directTest) startGateway() {
+	d.gateway = d.plane.startGateway(d.plane.apiservers...)
+	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.plane.issue("system:node:"+directNode, "system:nodes")})
 }
 
 // file writes a YAML document.
@@ -154,10 +159,12 @@ func (d *directTest) awaitWays(t *testing.T, event, lease string) {
 	})
 }
 
+// logs returns a policy that logs only those of the nodes' requests which match a rule.
+func logs(rule string) string {
+	return strings.Replace(logsNothing, "rules: [", "rules: [{level: Metadata, "+rule+"}, ", 1)
+}
+
 func (d *directTest) auditAndEncryptionFiles(t *testing.T) {
-	logs := func(rule string) string {
-		return strings.Replace(logsNothing, "rules: [", "rules: [{level: Metadata, "+rule+"}, ", 1)
-	}
 	encrypts := func(resource string) string { return strings.Replace(encryptsSecrets, "secrets", resource, 1) }
 	for _, c := range []struct{ audit, encryption, event, lease string }{
 		{logs("namespaces: [" + shop + "]"), encryptsSecrets, "forwarded", "direct"},

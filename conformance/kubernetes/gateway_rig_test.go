@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -75,6 +76,12 @@ func (g gateway) log(t *testing.T) string {
 	text, err := os.ReadFile(g.logFile)
 	must(t, err)
 	return string(text)
+}
+
+func (g gateway) awaitLog(t *testing.T, pattern string) {
+	t.Helper()
+	wanted := regexp.MustCompile(pattern)
+	eventually(t, patience, "the gateway to log "+pattern, func() bool { return wanted.MatchString(g.log(t)) })
 }
 
 // startGateway runs the command of the static pod, and waits for its probes to pass.

@@ -80,7 +80,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		gates["direct"] = h.directEvents
 		for _, op := range h.direct.Clearance.Ops {
 			gauge("keyspace_gateway_direct", "1 while the gateway may make such writes itself. Otherwise its log says why.", prometheus.Labels{"write": op.String()}, func() float64 {
-				return oneIf(h.direct.Clearance.InForce(op))
+				return oneIf(h.direct.Clearance.ClearsAsARule(op))
 			})
 		}
 	}

@@ -14,6 +14,8 @@ import (
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
+const namespacesPath = "/api/v1/namespaces"
+
 // An object has the fields that matter of a namespace, a quota, a policy or a configuration of webhooks.
 type object struct {
 	Metadata struct {
@@ -50,7 +52,7 @@ type hook struct {
 
 func followAdmission(ctx context.Context, servers []*upstream.Server) *admission {
 	a := &admission{
-		namespaces: mirror[labels.Set]{path: "/api/v1/namespaces", digest: func(o *object) (labels.Set, bool) {
+		namespaces: mirror[labels.Set]{path: namespacesPath, digest: func(o *object) (labels.Set, bool) {
 			return o.Metadata.Labels, o.Metadata.DeletionTimestamp == nil
 		}},
 		quotas: mirror[[]Resource]{path: "/api/v1/resourcequotas", digest: countedBy},
@@ -79,7 +81,20 @@ func (a *admission) evidence() evidence {
 // ignores reports whether admission would pass a write without a look.
 func (a *admission) ignores(op Op, namespace string) bool {
 	labelled, active := a.namespaces.named(namespace)
-	if !active || a.quotas.has(namespace, func(counted []Resource) bool { return slices.Contains(counted, op.Resource()) }) {
+	return active && a.ignoresIn(op, namespace, labelled)
+}
+
+// ignoresAsARule is ignores for the nodes' Leases, or for Events in a new namespace.
+func (a *admission) ignoresAsARule(op Op) bool {
+	_, namespace, _ := op.example()
+	if op.Resource() == Leases {
+		return a.ignores(op, namespace)
+	}
+	return a.ignoresIn(op, namespace, labels.Set{core.LabelMetadataName: namespace})
+}
+
+func (a *admission) ignoresIn(op Op, namespace string, labelled labels.Set) bool {
+	if a.quotas.has(namespace, func(counted []Resource) bool { return slices.Contains(counted, op.Resource()) }) {
 		return false
 	}
 	matches := func(h hook) bool { return h.op == op && h.namespaces.Matches(labelled) }

@@ -18,8 +18,8 @@ import (
 
 const (
 	// A question is needed for each token, so its answer counts for longer than other evidence. A node that
-	// only renews, every 10 s, is asked about again before that ends.
-	bearerFreshness, bearerReviewedAfter = 30 * time.Second, 18 * time.Second
+	// only renews, every 10 s, is asked about again before that ends. An apiserver's own cache adds 10 s to a token's life.
+	bearerFreshness, bearerReviewedAfter = 20 * time.Second, 8 * time.Second
 	mostReviews                          = 256 // at once
 )
 

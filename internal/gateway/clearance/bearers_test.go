@@ -40,7 +40,8 @@ func TestATokenCountsOnlyWhileAnAPIServerVouchesForIt(t *testing.T) {
 					t.Fatal("a node that renews was forgotten, or a token counted after a 401")
 				}
 			}
-			for time.Since(change) < bearerFreshness {
+			const promised, cachedByAPIServers = 30 * time.Second, 10 * time.Second
+			for time.Since(change) < promised-cachedByAPIServers {
 				time.Sleep(time.Second)
 				b.Node(caller)
 			}

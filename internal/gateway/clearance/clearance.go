@@ -6,12 +6,13 @@
 //
 //	inspector.go   asks each apiserver for its version and for what nodes may do, and has its storage probed
 //	plugins.go     finds which authorizers and admission plugins it runs
+//	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
 //	files.go       reads the audit policy and the encryption configuration
 //	bearers.go     asks whose each token is
 //
-// There are three exceptions. The list of plugins counts for pluginsFreshness, and a token for bearerFreshness. And the probe only confirms an apiserver's flags and
-// the files, so it counts until it finds a difference or the apiserver stops answering, even while its shard is down or full.
+// There are three exceptions. The list of plugins counts for pluginsFreshness, and a token for bearerFreshness. And the probe and the tallies only confirm an apiserver's
+// settings, so they count until it loads others or stops answering, or the probe finds a difference, even while a shard is down or full.
 package clearance
 
 import (
@@ -48,7 +49,11 @@ func (e ObjectionError) Error() string { return string(e) }
 
 func objects(err error) bool { return errors.As(err, new(ObjectionError)) }
 
-var errUnasked = errors.New("no answer has come yet")
+var (
+	errUnasked  = errors.New("no answer has come yet")
+	errAudited  = errors.New("the audit policy logs them, but for any nodes or namespaces that it exempts")
+	errAdmitted = errors.New("a webhook, admission policy or quota may match them, but for any namespaces that it exempts")
+)
 
 // Settings are what the operator says.
 type Settings struct {
@@ -75,7 +80,14 @@ type Clearance struct {
 	inspectors []*inspector
 	admission  *admission
 	files      atomic.Pointer[rules]
-	until      [opCount]atomic.Pointer[time.Time]
+	verdicts   [opCount]atomic.Pointer[verdict]
+}
+
+// A verdict is the sum of the evidence for an op.
+type verdict struct {
+	until time.Time
+	files *rules // by which it was judged
+	usual bool   // such writes are cleared, unless a rule singles out their node or namespace
 }
 
 // Start gathers evidence until ctx ends. It fails only if the files are unusable.
@@ -91,7 +103,7 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 	}
 	c.admission = followAdmission(ctx, o.APIServers)
 	for _, server := range o.APIServers {
-		i := &inspector{options: o, ops: c.Ops, server: server}
+		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files}
 		c.inspectors = append(c.inspectors, i)
 		go i.run(ctx)
 	}
@@ -116,26 +128,45 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 
 // Clears reports whether the gateway may make a node's write. name is "" for a create.
 func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) bool {
-	return c.InForce(op) && c.admission.ignores(op, namespace) && !c.files.Load().audits(op, node, namespace, name)
+	v := c.verdicts[op].Load()
+	return v.inForce() && c.admission.ignores(op, namespace) && !v.files.audits(op, node, namespace, name)
 }
 
 // InForce reports whether the evidence that all writes of a kind need is there.
-func (c *Clearance) InForce(op Op) bool {
-	until := c.until[op].Load()
-	return until != nil && time.Until(*until) > 0
+func (c *Clearance) InForce(op Op) bool { return c.verdicts[op].Load().inForce() }
+
+// ClearsAsARule reports whether writes of a kind are cleared, but for those of any nodes or namespaces that a rule singles out.
+func (c *Clearance) ClearsAsARule(op Op) bool {
+	v := c.verdicts[op].Load()
+	return v.inForce() && v.usual
+}
+
+func (v *verdict) inForce() bool { return v != nil && time.Until(v.until) > 0 }
+
+// obstacle says why an op is forwarded as a rule, though its evidence is there.
+func (c *Clearance) obstacle(op Op, files *rules) error {
+	switch {
+	case files.auditsAsARule(op):
+		return errAudited
+	case !c.admission.ignoresAsARule(op):
+		return errAdmitted
+	default:
+		return nil
+	}
 }
 
 func (c *Clearance) undecided(op Op) bool {
-	err := c.sum(op).fault()
+	err := c.sum(op, c.files.Load()).fault()
 	return err != nil && !objects(err)
 }
 
-// publish sums the evidence up for InForce, and logs each change.
+// publish sums the evidence up in verdicts, and logs each change.
 func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 	for _, op := range c.Ops {
-		sum := c.sum(op)
-		c.until[op].Store(new(sum.at.Add(Freshness)))
-		err := sum.fault()
+		files := c.files.Load()
+		sum := c.sum(op, files)
+		err := cmp.Or(sum.fault(), c.obstacle(op, files))
+		c.verdicts[op].Store(&verdict{sum.at.Add(Freshness), files, err == nil})
 		switch {
 		case fmt.Sprint(err) == reported[op]:
 		case err == nil:
@@ -150,18 +181,18 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 }
 
 // sum returns the weakest evidence for an op. Of the apiservers, one must vouch for it and none may object.
-func (c *Clearance) sum(op Op) evidence {
+func (c *Clearance) sum(op Op, files *rules) evidence {
 	var best evidence
 	for n, i := range c.inspectors {
-		e := i.evidence(op)
+		e := i.evidence(op, files)
 		if objects(e.err) {
-			return weakest(c.files.Load().evidence(op), e)
+			return weakest(files.evidence(op), e)
 		}
 		if n == 0 || e.at.After(best.at) {
 			best = e
 		}
 	}
-	return weakest(c.files.Load().evidence(op), best, c.admission.evidence())
+	return weakest(files.evidence(op), best, c.admission.evidence())
 }
 
 // evidence says when something was last known to be in order, and what has gone wrong since.

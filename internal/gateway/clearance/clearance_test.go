@@ -47,7 +47,7 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 		{plugin("NodeRestriction"), false, false},
 		{decider("Node"), false, false},
 	} {
-		if err := pluginsIn(strings.NewReader(c.metrics)).check(Leases, c.nodeFirst); (err == nil) != c.want {
+		if err := pluginsIn(strings.NewReader(c.metrics)).check(UpdateLease, c.nodeFirst); (err == nil) != c.want {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
@@ -71,12 +71,13 @@ func TestOneAPIServerMustVouchAndNoneMayObject(t *testing.T) {
 		"a watch is stale":      {[][3]evidence{{fresh, fresh, fresh}}, late, false},
 	} {
 		c := &Clearance{admission: new(admission)}
-		c.files.Store(&rules{at: fresh.at})
 		c.admission.namespaces.current, c.admission.quotas.current = fresh, tc.watches
 		for _, e := range tc.apiservers {
-			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}, plugins: [opCount]evidence{e[2]}})
+			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), findings: findings{
+				permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}, plugins: [opCount]evidence{e[2]}, ordered: [opCount]evidence{fresh},
+			}})
 		}
-		if err := c.sum(CreateEvent).fault(); (err == nil) != tc.want {
+		if err := c.sum(CreateEvent, &rules{at: fresh.at}).fault(); (err == nil) != tc.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

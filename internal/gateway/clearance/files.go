@@ -82,3 +82,9 @@ func (r *rules) audits(op Op, node user.Info, namespace, name string) bool {
 		Verb: ops[op].verb, ResourceRequest: true, APIGroup: resource.Group, APIVersion: "v1", Resource: resource.Resource, Namespace: namespace, Name: name,
 	}).Level != auditapi.LevelNone
 }
+
+// auditsAsARule reports whether an op is logged for the nodes and namespaces that the policy does not name.
+func (r *rules) auditsAsARule(op Op) bool {
+	node, namespace, name := op.example()
+	return r.audits(op, node, namespace, name)
+}

@@ -1,8 +1,8 @@
 package clearance
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,14 +10,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	authorization "k8s.io/api/authorization/v1"
-	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/version"
-	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/wire/pause"
@@ -37,22 +35,40 @@ const (
 	pluginsFreshness = 30 * time.Second
 )
 
-// An inspector gathers one apiserver's evidence. It forgets all of it when the apiserver fails to answer, since that may come back with other flags.
+var errReloaded = errors.New("it has restarted, or loaded other authorizers or encryption")
+
+// An inspector gathers one apiserver's evidence. It forgets all of it when the apiserver loads other settings, or fails to answer, since it may come back with other flags.
 type inspector struct {
 	options Options
 	ops     []Op
 	server  *upstream.Server
+	files   *atomic.Pointer[rules]
 
-	mu                         sync.Mutex
-	permitted, probed, plugins [opCount]evidence
+	mu sync.Mutex
+	findings
 }
 
-func (i *inspector) evidence(op Op) evidence {
+type findings struct {
+	permitted, plugins        [opCount]evidence
+	probed, ordered, unlogged [opCount]evidence // which do not expire
+	hasPolicy                 bool              // for auditing
+}
+
+func (i *inspector) evidence(op Op, files *rules) evidence {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	e := weakest(i.permitted[op], i.plugins[op])
-	if i.probed[op].at.IsZero() {
-		e = weakest(e, i.probed[op])
+	e, lasting := weakest(i.permitted[op], i.plugins[op]), []evidence{i.probed[op], i.ordered[op]}
+	switch {
+	case !i.hasPolicy || files.auditsAsARule(op):
+	case files.audit == nil:
+		lasting = append(lasting, evidence{err: errHasPolicy})
+	default:
+		lasting = append(lasting, i.unlogged[op])
+	}
+	for _, other := range lasting {
+		if other.at.IsZero() {
+			e = weakest(e, other)
+		}
 	}
 	if e.err != nil {
 		e.err = fmt.Errorf("the apiserver %s: %w", i.server.Host, e.err)
@@ -64,8 +80,9 @@ func (i *inspector) run(ctx context.Context) {
 	for ; ctx.Err() == nil; pause.For(ctx, askEvery) {
 		err := i.follow(ctx)
 		i.mu.Lock()
+		i.findings = findings{}
 		for op := range opCount {
-			i.permitted[op], i.probed[op], i.plugins[op] = evidence{err: err}, evidence{}, evidence{}
+			i.permitted[op].err = err
 		}
 		i.mu.Unlock()
 	}
@@ -75,20 +92,25 @@ func (i *inspector) run(ctx context.Context) {
 func (i *inspector) follow(ctx context.Context) error {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	err := i.ask(ctx)
 	if err != nil {
 		return err
 	}
-	probes.Go(func() { i.keepReadingPlugins(ctx) })
+	first := i.learnPlugins(ctx) // before the probes, so that no later change of settings is missed
+	if first.err != nil {
+		return first.err
+	}
+	probes.Go(func() { end(i.keepReadingPlugins(ctx, first)) })
+	probes.Go(func() { i.keepCounting(ctx, first) })
 	for _, op := range slices.CompactFunc(slices.Clone(i.ops), func(a, b Op) bool { return a.API() == b.API() }) {
-		probes.Go(func() { i.keepProbing(ctx, op.API()) })
+		probes.Go(func() { i.keepProbing(ctx, op) })
 	}
 	for err == nil && pause.For(ctx, askEvery) {
 		err = i.ask(ctx)
 	}
-	return err
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (i *inspector) ask(ctx context.Context) error {
@@ -102,13 +124,14 @@ func (i *inspector) ask(ctx context.Context) error {
 	if err := checkVersion(v); err != nil {
 		return err
 	}
+	_, behind := catchUp(ctx, i.server, namespacesPath) // one that is cut off from the store goes on granting what has been revoked
 	for _, op := range i.ops {
 		err := i.checkPermission(ctx, op)
 		if err != nil && !objects(err) {
 			return err
 		}
 		i.mu.Lock()
-		i.permitted[op].learn(began, err)
+		i.permitted[op].learn(began, cmp.Or(err, behind))
 		i.mu.Unlock()
 	}
 	return nil
@@ -128,16 +151,11 @@ func checkVersion(v version.Info) error {
 // checkPermission asks about a node and a namespace whose names nobody can have known. Authorizers other than webhooks
 // only ever grant, so what they let this node do, they let every node do, in every namespace. One question thus stands for all the nodes'.
 func (i *inspector) checkPermission(ctx context.Context, op Op) error {
-	name, resource := "keyspace-gateway-"+strings.ToLower(rand.Text()), op.API()
-	about := authorization.ResourceAttributes{Verb: ops[op].verb, Group: resource.Group, Version: "v1", Resource: resource.Resource, Namespace: name}
-	if !op.Creates() {
-		about.Name = name
-	}
-	if op.Resource() == Leases {
-		about.Namespace = core.NamespaceNodeLease
-	}
+	node, namespace, name := op.example()
 	review := authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
-		User: NodePrefix + name, Groups: []string{user.NodesGroup, user.AllAuthenticated}, ResourceAttributes: &about,
+		User: node.GetName(), Groups: node.GetGroups(), ResourceAttributes: &authorization.ResourceAttributes{
+			Verb: ops[op].verb, Group: op.API().Group, Version: "v1", Resource: op.API().Resource, Namespace: namespace, Name: name,
+		},
 	}}
 	body, err := json.Marshal(review)
 	if err == nil {
@@ -149,13 +167,14 @@ func (i *inspector) checkPermission(ctx context.Context, op Op) error {
 	return err
 }
 
-func (i *inspector) keepProbing(ctx context.Context, api schema.GroupResource) {
+// keepProbing serves all ops of an API, given the first.
+func (i *inspector) keepProbing(ctx context.Context, first Op) {
 	for retry := askEvery / 4; ctx.Err() == nil; {
 		began := time.Now()
-		err := i.probe(ctx, api)
+		err := i.probe(ctx, first)
 		i.mu.Lock()
 		for op := range opCount {
-			if op.API() == api {
+			if op.API() == first.API() {
 				i.probed[op].learn(began, err)
 			}
 		}
@@ -170,24 +189,33 @@ func (i *inspector) keepProbing(ctx context.Context, api schema.GroupResource) {
 }
 
 // probe looks for plugins last, since one shows only after a request has passed it.
-func (i *inspector) probe(ctx context.Context, api schema.GroupResource) error {
+func (i *inspector) probe(ctx context.Context, first Op) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	stored := i.options.Probe(ctx, i.server, api)
-	return errors.Join(stored, i.readPlugins(ctx).check(Resource(api.Resource), i.options.NodeAuthorizerFirst))
+	stored := i.options.Probe(ctx, i.server, first.API())
+	return errors.Join(stored, i.readPlugins(ctx).check(first, i.options.NodeAuthorizerFirst))
 }
 
-// keepReadingPlugins is for authorizers, which an apiserver can change without a restart.
-func (i *inspector) keepReadingPlugins(ctx context.Context) {
-	for ; ctx.Err() == nil; pause.For(ctx, pluginsEvery) {
-		began := time.Now()
-		found := i.readPlugins(ctx)
-		i.mu.Lock()
-		for op := range opCount {
-			i.plugins[op].learn(began.Add(pluginsFreshness-Freshness), found.check(op.Resource(), i.options.NodeAuthorizerFirst))
+// keepReadingPlugins returns when the apiserver's settings have changed, as its authorizers and encryption can without a restart.
+func (i *inspector) keepReadingPlugins(ctx context.Context, first plugins) error {
+	for pause.For(ctx, pluginsEvery) {
+		if found := i.learnPlugins(ctx); found.err == nil && found.loaded != first.loaded {
+			return errReloaded
 		}
-		i.mu.Unlock()
 	}
+	return ctx.Err()
+}
+
+func (i *inspector) learnPlugins(ctx context.Context) plugins {
+	began := time.Now()
+	found := i.readPlugins(ctx)
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for op := range opCount {
+		i.plugins[op].learn(began.Add(pluginsFreshness-Freshness), found.check(op, i.options.NodeAuthorizerFirst))
+	}
+	i.hasPolicy = i.hasPolicy || found.hasPolicy()
+	return found
 }
 
 func (i *inspector) readPlugins(ctx context.Context) plugins {

@@ -9,10 +9,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -22,12 +25,14 @@ import (
 const (
 	watchTime = time.Second
 	// A watch that has not ended this long after its time is left for another apiserver's, before the mirror goes stale.
-	watchGrace  = 1500 * time.Millisecond
-	listTimeout = time.Minute
+	watchGrace     = 1500 * time.Millisecond
+	listTimeout    = time.Minute
+	catchUpTimeout = 2 * time.Second
 )
 
 var (
 	errNoneReady = errors.New("no apiserver is ready")
+	errWentBack  = errors.New("the store has gone back to an older version")
 	errCutShort  = errors.New("a watch ended early")
 )
 
@@ -35,13 +40,15 @@ var (
 //
 // An informer cannot tell a quiet watch from a dead one. So a mirror asks for one short watch after another,
 // and each that the apiserver ends on time shows that the mirror had all that this apiserver knew when it began.
+// An apiserver that is cut off from the store ends watches on time too, so before each it must show that it is current.
 type mirror[V any] struct {
 	path string
 	// optional says that apiservers may have the resource turned off.
 	optional bool
 	digest   func(*object) (_ V, matters bool)
 
-	version string // from which to watch, or "" to list
+	version string             // from which to watch, or "" to list
+	servers []*upstream.Server // the one that failed last is at the end
 
 	mu      sync.RWMutex
 	kept    map[string]map[string]V // by namespace and name
@@ -73,11 +80,16 @@ func (m *mirror[V]) has(namespace string, wanted func(V) bool) bool {
 }
 
 func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
+	for _, i := range rand.Perm(len(servers)) {
+		m.servers = append(m.servers, servers[i])
+	}
 	for ctx.Err() == nil {
 		began := time.Now()
-		err := m.advance(ctx, servers)
+		err := m.advance(ctx)
 		m.mu.Lock()
-		m.current.learn(began, err)
+		if m.current.learn(began, err); err != nil && m.current.fault() != nil {
+			m.version = "" // the store may have been restored meanwhile
+		}
 		m.mu.Unlock()
 		if err != nil || m.version == "" {
 			pause.For(ctx, watchTime-time.Since(began))
@@ -85,18 +97,24 @@ func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
 	}
 }
 
-// advance lists or watches once, at any ready apiserver that has the resource.
-func (m *mirror[V]) advance(ctx context.Context, servers []*upstream.Server) error {
+// advance lists or watches once, at the healthiest apiserver that is ready and has the resource.
+func (m *mirror[V]) advance(ctx context.Context) error {
 	step, err := m.watch, errNoneReady
 	if m.version == "" {
 		step = m.list
 	}
-	for _, i := range rand.Perm(len(servers)) {
-		if servers[i].Ready() {
-			if err = whileReady(ctx, servers[i], step); !notFound(err) {
-				return err
-			}
+	for _, server := range slices.SortedStableFunc(slices.Values(m.servers), upstream.HealthiestFirst) {
+		if !server.Ready() {
+			continue
 		}
+		if err = whileReady(ctx, server, step); notFound(err) {
+			continue
+		}
+		if err != nil {
+			at := slices.Index(m.servers, server)
+			m.servers = append(slices.Delete(m.servers, at, at+1), server)
+		}
+		return err
 	}
 	if notFound(err) && m.optional {
 		m.replace(nil, "")
@@ -123,6 +141,9 @@ func notFound(err error) bool {
 }
 
 func (m *mirror[V]) list(ctx context.Context, server *upstream.Server) error {
+	if _, err := catchUp(ctx, server, m.path); err != nil { // so that one which is cut off does not hold the list for all of its time
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	body, err := server.Open(ctx, m.path)
@@ -149,7 +170,26 @@ func (m *mirror[V]) replace(all []object, version string) {
 	}
 }
 
+// catchUp returns the store's present version, by a consistent list. An apiserver answers that once its cache of the resource has reached that version.
+func catchUp(ctx context.Context, server *upstream.Server, path string) (version int64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	var list struct{ Metadata metav1.ListMeta }
+	if err := server.Ask(ctx, http.MethodGet, path+"?limit=1", runtime.ContentTypeJSON, nil, &list); err != nil {
+		return 0, fmt.Errorf("the present rules cannot be read: %w", err)
+	}
+	return strconv.ParseInt(list.Metadata.ResourceVersion, 10, 64)
+}
+
 func (m *mirror[V]) watch(ctx context.Context, server *upstream.Server) error {
+	present, err := catchUp(ctx, server, m.path)
+	if err != nil {
+		return err
+	}
+	if had, _ := strconv.ParseInt(m.version, 10, 64); had > present { // as after a restore
+		m.version = ""
+		return fmt.Errorf("%s: %w", m.path, errWentBack)
+	}
 	ctx, cancel := context.WithTimeout(ctx, watchTime+watchGrace)
 	defer cancel()
 	began := time.Now()

@@ -1,10 +1,16 @@
 package clearance
 
 import (
+	"crypto/rand"
+	"net/http"
+	"strings"
+
 	admissionregistration "k8s.io/api/admissionregistration/v1"
 	coordination "k8s.io/api/coordination/v1"
+	core "k8s.io/api/core/v1"
 	events "k8s.io/api/events/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apiserver/pkg/authentication/user"
 )
 
 // A Resource is one that the gateway can write, by its name in Kubernetes' API.
@@ -41,15 +47,16 @@ const (
 var ops = [opCount]struct {
 	resource  Resource
 	group     string
+	method    string
 	verb      string                              // to authorizers and the audit policy
 	operation admissionregistration.OperationType // to admission
 }{
-	CreateEvent:  {Events, "", "create", admissionregistration.Create},
-	PatchEvent:   {Events, "", "patch", admissionregistration.Update},
-	UpdateLease:  {Leases, coordination.GroupName, "update", admissionregistration.Update},
-	GetLease:     {Leases, coordination.GroupName, "get", ""},
-	CreateSeries: {Events, events.GroupName, "create", admissionregistration.Create},
-	PatchSeries:  {Events, events.GroupName, "patch", admissionregistration.Update},
+	CreateEvent:  {Events, "", http.MethodPost, "create", admissionregistration.Create},
+	PatchEvent:   {Events, "", http.MethodPatch, "patch", admissionregistration.Update},
+	UpdateLease:  {Leases, coordination.GroupName, http.MethodPut, "update", admissionregistration.Update},
+	GetLease:     {Leases, coordination.GroupName, http.MethodGet, "get", ""},
+	CreateSeries: {Events, events.GroupName, http.MethodPost, "create", admissionregistration.Create},
+	PatchSeries:  {Events, events.GroupName, http.MethodPatch, "patch", admissionregistration.Update},
 }
 
 // Resource returns what the op writes.
@@ -58,6 +65,19 @@ func (o Op) Resource() Resource { return ops[o].resource }
 // API returns the resource as the op's path names it.
 func (o Op) API() schema.GroupResource {
 	return schema.GroupResource{Group: ops[o].group, Resource: string(o.Resource())}
+}
+
+// example returns a request of a made-up node, in a made-up namespace if the op allows that.
+func (o Op) example() (node user.Info, namespace, name string) {
+	name = "keyspace-gateway-" + strings.ToLower(rand.Text())
+	node, namespace = &user.DefaultInfo{Name: NodePrefix + name, Groups: []string{user.NodesGroup, user.AllAuthenticated}}, name
+	if o.Resource() == Leases {
+		namespace = core.NamespaceNodeLease
+	}
+	if o.Creates() {
+		name = ""
+	}
+	return node, namespace, name
 }
 
 // Creates reports whether the op makes a new object.

@@ -27,19 +27,24 @@ var (
 	webhookSeries = regexp.MustCompile(`^apiserver_authorization_(webhook|match_condition)_\w+\{`)
 	// Webhooks and policies that an apiserver reads from files are not in its API. They show here, from its start.
 	manifestSeries = regexp.MustCompile(`^apiserver_manifest_admission_config_controller_`)
+	// These change when an apiserver restarts, or loads other authorizers or encryption.
+	loadSeries = regexp.MustCompile(`^(process_start_time_seconds |apiserver_(encryption|authorization)_config_controller_automatic_reload_last_timestamp_seconds\{.*\bstatus="success")`)
 )
 
 // plugins are what an apiserver has passed requests through.
 type plugins struct {
 	admission, authorizers []string
 	manifests              bool
-	err                    error
+	loaded                 string // tells one loading of its settings from another
+	tally
+	err error
 }
 
 // pluginsIn reads an apiserver's metrics, which are the only place where it names them.
 func pluginsIn(metrics io.Reader) (p plugins) {
 	lines := bufio.NewScanner(metrics)
 	for lines.Scan() {
+		p.add(lines.Bytes())
 		if found := pluginSeries.FindSubmatch(lines.Bytes()); found != nil {
 			p.admission = append(p.admission, string(found[1]))
 		} else if found := authorizerSeries.FindSubmatch(lines.Bytes()); found != nil {
@@ -48,13 +53,15 @@ func pluginsIn(metrics io.Reader) (p plugins) {
 			p.authorizers = append(p.authorizers, "Webhook")
 		} else if manifestSeries.Match(lines.Bytes()) {
 			p.manifests = true
+		} else if loadSeries.Match(lines.Bytes()) {
+			p.loaded += lines.Text()
 		}
 	}
 	p.err = lines.Err()
 	return p
 }
 
-func (p plugins) check(resource Resource, nodeAuthorizerFirst bool) error {
+func (p plugins) check(op Op, nodeAuthorizerFirst bool) error {
 	if p.err != nil || len(p.admission) == 0 || len(p.authorizers) == 0 {
 		return cmp.Or(p.err, errors.New("its metrics do not name its authorizers and admission plugins"))
 	}
@@ -62,12 +69,12 @@ func (p plugins) check(resource Resource, nodeAuthorizerFirst bool) error {
 		return ObjectionError("it reads webhooks or admission policies from files, which the gateway cannot see")
 	}
 	for _, name := range p.admission {
-		if !slices.Contains(harmless, name) && (name != "EventRateLimit" || resource == Events) {
+		if !slices.Contains(harmless, name) && (name != "EventRateLimit" || op.Resource() == Events) {
 			return ObjectionError(fmt.Sprintf("it runs the admission plugin %q", name))
 		}
 	}
-	if nodeAuthorizerFirst && slices.Contains(p.authorizers, "Node") {
-		return nil // it grants every op, so no other is asked
+	if nodeAuthorizerFirst && op.OfKubelets() && slices.Contains(p.authorizers, "Node") {
+		return nil // it grants the op, so no other is asked
 	}
 	for _, name := range p.authorizers {
 		if !slices.Contains([]string{"Node", "RBAC", "ABAC", "AlwaysAllow"}, name) {

@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
+
+	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -65,6 +68,26 @@ func (s *Set) Try(caller identity.Caller) (status int) {
 	r.Header.Set("Authorization", caller.Authorization)
 	status, _ = ask(server.transports.Load().trials, r, nil) // the caller's own request will meet the error
 	return status
+}
+
+// Feign sends a request for a made-up user, in a media type that no apiserver takes. It succeeds if the request has been audited and authorized, and then refused.
+func (s *Server) Feign(ctx context.Context, who user.Info, method, path string) error {
+	const noType = "application/x-keyspace-gateway-probe"
+	r := s.request(ctx, method, path, "")
+	r.Header.Set("Accept", noType)
+	r.Header.Set("Content-Type", noType)
+	response, err := s.send(r, apicall.Other, identity.Caller{User: &identity.User{Info: who}, Known: true})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if _, err := io.Copy(io.Discard, response.Body); err != nil {
+		return err
+	}
+	if !slices.Contains([]int{http.StatusForbidden, http.StatusNotAcceptable, http.StatusUnsupportedMediaType}, response.StatusCode) {
+		return &StatusError{method + " for a made-up node", response.StatusCode}
+	}
+	return nil
 }
 
 // Review sends a review as a known caller, and decodes the answer into it.

@@ -55,6 +55,9 @@ type failedDial struct {
 // every apiserver's checks at once, and must not make all gateways unready or stop their direct writes to the other shards.
 func (s *Server) Ready() bool { return s.health.Load() >= storeInDoubt && s.believes.Load() != nil }
 
+// HealthiestFirst orders apiservers.
+func HealthiestFirst(a, b *Server) int { return cmp.Compare(b.health.Load(), a.health.Load()) }
+
 func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller) (*http.Response, error) {
 	r.URL.Scheme, r.URL.Host = "https", s.Host
 	if caller.User == nil {

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apiserver/pkg/authentication/user"
+
+	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/upstream"
+)
+
+// A rulebook answers the questions by which writes are cleared. Its watches never have news.
+type rulebook struct {
+	cutOff    atomic.Bool // from the store
+	restored  atomic.Bool // to before the namespace was made
+	encrypted atomic.Bool // since a reload
+}
+
+func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
+	switch path := r.URL.Path; {
+	case path == "/version":
+		fmt.Fprint(w, `{"major": "1", "minor": "34"}`)
+	case path == "/metrics":
+		fmt.Fprintln(w, `apiserver_admission_controller_admission_duration_seconds_count{name="NodeRestriction"} 1`)
+		fmt.Fprintln(w, `apiserver_authorization_decisions_total{type="Node"} 1`)
+		if b.encrypted.Load() {
+			fmt.Fprintln(w, `apiserver_encryption_config_controller_automatic_reload_last_timestamp_seconds{apiserver_id_hash="a",status="success"} 1.7e+09`)
+		}
+	case strings.HasSuffix(path, "/subjectaccessreviews"):
+		fmt.Fprint(w, `{"status": {"allowed": true}}`)
+	case r.URL.Query().Has("watch"):
+		time.Sleep(time.Second)
+	case b.cutOff.Load():
+		<-r.Context().Done()
+	case b.restored.Load():
+		fmt.Fprint(w, `{"metadata": {"resourceVersion": "3"}}`)
+	default:
+		fmt.Fprint(w, `{"metadata": {"resourceVersion": "9"}, "items": [{"metadata": {"name": "shop"}}]}`)
+	}
+}
+
+func (b *rulebook) probe(context.Context, *upstream.Server, schema.GroupResource) error {
+	if b.encrypted.Load() {
+		return clearance.ObjectionError("it stores other bytes")
+	}
+	return nil
+}
+
+func TestNoWriteIsClearedByRulesThatMayBeStale(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change func(*rulebook)
+		within time.Duration
+	}{
+		"cut off":   {func(b *rulebook) { b.cutOff.Store(true) }, clearance.Freshness},
+		"restored":  {func(b *rulebook) { b.restored.Store(true) }, clearance.Freshness},
+		"encrypted": {func(b *rulebook) { b.encrypted.Store(true) }, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			book := new(rulebook)
+			r := before(t, book.serve)
+			cleared := must(clearance.Start(t.Context(), clearance.Options{
+				Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: clearance.None, Encryption: clearance.None}},
+				APIServers: r.apiservers.Servers(), Probe: book.probe, Log: r.options.Log,
+			}))
+			clears := func() bool {
+				return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")
+			}
+			eventually(t, "a write to be cleared", clears)
+			c.change(book)
+			for changed, age := time.Now(), time.Duration(0); clears(); age = time.Since(changed) {
+				if time.Sleep(10 * time.Millisecond); age > c.within {
+					t.Fatalf("a write is still cleared after %v", age)
+				}
+			}
+		})
+	}
+}
