@@ -4,10 +4,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -122,22 +120,11 @@ func TestRecoverRunsNoWriteThatAReadHasSettled(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
 	client := c.Dial(nil, c.Endpoints("")[0])
 	put(t, client, "/k", "v")
-	old := c.Leader("default")
-	peers := slices.DeleteFunc([]string{"default-1", "default-2", "default-3"}, func(id string) bool { return id == old })
-	run(t, c, "check", "default", "--dir", c.Dir) // so every replica has the key
-	c.Kill(peers...)
-	if _, err := client.Delete(briefly(t), "/k"); err == nil {
-		t.Fatal("a lone replica acknowledged a delete")
-	}
-	c.Kill(old)
-	time.Sleep(time.Second) // until then the router may still send it to a new leader
-	c.Restart(peers...)
+	put(t, client, "/untouched", "v")
+	recoverFromIt := strand(t, c, client, clientv3.OpDelete("/k"))
 	expect(t, client, "/k", "v")
-
-	c.Kill(peers...)
-	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", peers[0])))
-	c.Restart(old, peers[0])
-	run(t, c, "recover", "--shard", "default", "--accept-data-loss", "--dir", c.Dir)
+	recoverFromIt()
+	expect(t, client, "/untouched", "v")
 	var ran error
 	if len(list(t, client, "/k").Kvs) == 0 { // unless the leader had resigned before the delete came
 		ran = errors.New("the delete ran after a read had found its key")

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.
@@ -15,7 +17,16 @@ const standDownFor = 20 * time.Second
 
 // addOverrideRoutes serves the orders by which an operator restarts a shard that is down.
 func (p *process) addOverrideRoutes() {
-	p.Admin.HandleFunc("POST /force", p.override(func(c *core, epoch uint64) error { return c.node.Force(epoch) }))
+	force := p.override((*core).forceLocked)
+	p.Admin.HandleFunc("POST /force", p.withCore(func(c *core, w http.ResponseWriter, r *http.Request) error {
+		for c.stripe == nil && c.log.Gap().After == 0 && !c.saver.replayed() { // or it would be sure of too little
+			if !pause.For(r.Context(), tickEvery) || c.ctx.Err() != nil {
+				return errors.New("this replica has not loaded its data: try again")
+			}
+		}
+		force(w, r)
+		return nil
+	}))
 	p.Admin.HandleFunc("POST /yield", p.override(func(c *core, epoch uint64) error { return c.node.Yield(epoch) }))
 	p.Admin.HandleFunc("POST /begin-empty", p.override(func(c *core, epoch uint64) error {
 		return c.node.BeginEmpty(epoch, func(h wal.History) error { return c.log.Refound(h, members(c.self.Shard), writeEmpty(c.self.Shard)) })
@@ -28,6 +39,33 @@ func (p *process) addOverrideRoutes() {
 		c.drive(func(n *consensus.Node) { err = n.Vouch() })
 		return err
 	}))
+}
+
+// A forcing is what a replica knew when it was forced into an epoch.
+type forcing struct {
+	epoch uint64
+	sure  int64 // the last revision that had certainly been committed
+}
+
+func (c *core) forceLocked(epoch uint64) error {
+	stats, before := c.store.Load().Stats(), c.node.Status()
+	if err := c.node.Force(epoch); err != nil {
+		return err
+	}
+	sure := stats.Revision
+	if before.Recovered() && stats.Epoch < before.Epoch { // an unfinished recovery may have committed the rest
+		sure = c.sureIn(before.Epoch)
+	}
+	c.forced.Store(&forcing{epoch, sure})
+	return nil
+}
+
+// sureIn returns the last revision that had certainly been committed before a recovery. That is 0 unless this process was forced.
+func (p *process) sureIn(epoch uint64) int64 {
+	if f := p.forced.Load(); f != nil && f.epoch == epoch {
+		return f.sure
+	}
+	return 0
 }
 
 // override makes a handler for an order that takes an epoch, and runs under the core's lock.

@@ -121,7 +121,7 @@ func (c *core) ownCommandLocked() shardapi.Command {
 		// The time puts the new revisions past those of an earlier restore from the same backup.
 		status := c.node.Status()
 		epoch := codec.AppendUint(nil, max(status.Epoch, uint64(time.Now().Unix())))
-		return shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendBool(epoch, status.Recovered())}
+		return shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendInt(codec.AppendBool(epoch, status.Recovered()), c.sureIn(status.Epoch))}
 	}
 	if c.store.Load().Stats().Owned == nil {
 		return c.firstOwnership()

@@ -80,6 +80,7 @@ type process struct {
 
 	diskReserve    diskReserve
 	lastDifference atomic.Pointer[difference]
+	forced         atomic.Pointer[forcing]
 
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed

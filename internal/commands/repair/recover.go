@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -67,6 +68,9 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
 		}
 		say("%s: log ends at entry %d of term %d, in lineage %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
+		if s.Gap {
+			say("%s: also holds later writes, which it cannot use without the entries that it missed; choosing it loses them", s.ID)
+		}
 		answering, epoch = answering+1, max(epoch, s.Epoch+1)
 		if s.LastIndex > 0 && (from == "" || from == s.ID) && (best < 0 || lessCurrent(statuses[best], s)) {
 			best = i
@@ -139,6 +143,9 @@ func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology
 		leader, status, err := AwaitLeader(ctx, client, shard)
 		if err == nil {
 			say("%s leads %s at revision %d; every client will list afresh", leader.ID, shard.Name, status.Revision)
+			if began := int64(status.Epoch) << shardapi.EpochShift; shard.Whole == nil && len(shard.Stripes) == 0 && status.CompactRevision > began {
+				say("keys with a mod_revision from %d to %d are in doubt: their last writes may have timed out", began+1, status.CompactRevision)
+			}
 			return nil
 		}
 		if ctx.Err() != nil {

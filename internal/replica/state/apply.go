@@ -318,7 +318,10 @@ const (
 func (s *Store) newEpoch(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	epoch := r.Uint()
-	recovered := r.Len() > 0 && r.Bool()
+	recovered, sure := r.Len() > 0 && r.Bool(), s.revision
+	if r.Len() > 0 {
+		sure = r.Int()
+	}
 	if r.Err() != nil || epoch > maxEpoch {
 		return shardapi.Malformed
 	}
@@ -330,6 +333,9 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.sessions, s.leases.former.audited = sessions{}, nil
 		if recovered { // the lost entries may have had keep-alives
 			s.leases.renewAll(s.leases.now(), true)
+		}
+		if recovered && s.version >= redatesUnsure && s.standing == holdsKeys && !s.moves.guard.Loading {
+			s.redateAfter(sure)
 		}
 	}
 	return shardapi.OK

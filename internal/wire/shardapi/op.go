@@ -31,7 +31,7 @@ const (
 	OpLeaseAdopt                   // only in earlier releases' logs
 	OpLeaseEndCopy                 // only in earlier releases' logs
 	OpLeaseForget                  // LeaseParts, to their home, once they have ended
-	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions; a true Bool after it renews all leases
+	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions; a true Bool after it renews all leases, and redates the keys written after the revision that follows
 	OpFence                        // Fence
 	OpBeginLoad                    // a name; closes an empty shard to clients
 	OpLoad                         // Load; Fenced unless a load is under way

@@ -1,0 +1,62 @@
+package operate
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// strand leaves a write in the log of the default shard's leader alone, which is then dead while its peers serve.
+// It returns a function that loses those peers, and recovers the shard from that leader.
+func strand(t *testing.T, c *harness.Cluster, client *clientv3.Client, write clientv3.Op) (recoverFromIt func() string) {
+	t.Helper()
+	old := c.Leader("default")
+	peers := slices.DeleteFunc([]string{"default-1", "default-2", "default-3"}, func(id string) bool { return id == old })
+	run(t, c, "check", "default", "--dir", c.Dir) // so every replica has the keys
+	c.Kill(peers...)
+	if _, err := client.Do(briefly(t), write); err == nil {
+		t.Fatal("a lone replica acknowledged a write")
+	}
+	c.Kill(old)
+	time.Sleep(time.Second) // until then the router may still send it to a new leader
+	c.Restart(peers...)
+	c.WaitFor("the peers to serve", func(s adminapi.Status) bool { return harness.Shard(s, "default").Committing })
+	return func() string {
+		c.Kill(peers...)
+		for _, id := range peers {
+			check(t, os.RemoveAll(filepath.Join(c.Dir, "data", id)))
+		}
+		c.Restart(old, peers[0], peers[1])
+		return run(t, c, "recover", "--shard", "default", "--accept-data-loss", "--dir", c.Dir)
+	}
+}
+
+func TestRecoverGivesNoRevisionASecondValue(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
+	client := c.Dial(nil, c.Endpoints("")[0])
+	put(t, client, "/sure", "v")
+	sure := list(t, client, "/sure").Kvs[0]
+	put(t, client, "/k", "first")
+	recoverFromIt := strand(t, c, client, clientv3.OpPut("/k", "timed out"))
+	seen, err := client.Put(patient(t), "/k", "acknowledged")
+	check(t, err)
+	recoverFromIt()
+
+	swap, err := client.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision("/k"), "=", seen.Header.Revision)).Then(clientv3.OpGet("/k")).Commit()
+	if check(t, err); swap.Succeeded {
+		t.Errorf("the revision of a lost write now belongs to %v", swap.Responses[0].GetResponseRange().Kvs)
+	}
+	if now := list(t, client, "/sure").Kvs; len(now) != 1 || now[0].ModRevision != sure.ModRevision {
+		t.Errorf("%v was known to be committed, and has become %v", sure, now)
+	}
+	c.WaitReady()
+	run(t, c, "check", "--dir", c.Dir)
+}
