@@ -12,7 +12,9 @@ const (
 	FirstRelease  = "640632b"
 	SecondRelease = "29af93a"
 	ThirdRelease  = "1b3e25a"
-	LastRelease   = "5fccd61"
+	LastRelease   = "5fccd61" // of those that had no cluster version
+	// RollingRelease speaks the cluster version before this build's newest.
+	RollingRelease = "22ef8551"
 )
 
 // Release returns the program of an earlier release, built from the repository's history.

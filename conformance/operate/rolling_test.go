@@ -60,10 +60,23 @@ func (u upgrade) record(shard string, o workload.Options) *workload.Run {
 	return load
 }
 
+func (u upgrade) judge(loads map[string]*workload.Run) {
+	for name, load := range loads {
+		h, err := load.Finish()
+		check(u.t, err)
+		u.t.Logf("%s: %v; of patient writes, these failed: %v", name, h, h.Service(0, load.Now()).Failed)
+		for _, broken := range h.Check() {
+			u.t.Error(name, broken)
+		}
+	}
+}
+
+const rollingLayout = "shards: [leases, {name: events, stripes: 2}, {name: default, replicas: 1}]\nlanes: [{name: main, shards: [leases, events, default], unified: true, routers: 2}]\n"
+
 func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 	t.Parallel()
 	this, next := harness.Binary(t, false), harness.Next(t)
-	u := startUpgradeOf(t, this, "shards: [leases, {name: events, stripes: 2}, {name: default, replicas: 1}]\nlanes: [{name: main, shards: [leases, events, default], unified: true, routers: 2}]\n")
+	u := startUpgradeOf(t, this, rollingLayout)
 	loads := map[string]*workload.Run{
 		"leases": u.record("leases", workload.Options{Renewals: 100}),
 		"events": u.record("events", workload.Options{Renewals: 300, Stripes: 2}),
@@ -98,14 +111,7 @@ func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 	refused(t, u.Cluster, "put the newer program back", "restart", "--config", u.ConfigFile)
 	u.install(next, "b")
 	u.change("restart") // so that b replays entries of both versions
-	for name, load := range loads {
-		h, err := load.Finish()
-		check(t, err)
-		t.Logf("%s: %v; of patient writes, these failed: %v", name, h, h.Service(0, load.Now()).Failed)
-		for _, broken := range h.Check() {
-			t.Error(name, broken)
-		}
-	}
+	u.judge(loads)
 	u.change("check")
 
 	u.edit("events, stripes: 2", "events, stripes: 1")

@@ -1,0 +1,117 @@
+package operate
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/keyspace.git/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/wire/version"
+)
+
+func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
+	t.Parallel()
+	old, this := harness.Release(t, harness.RollingRelease), harness.Binary(t, false)
+	u := startUpgradeOf(t, old, rollingLayout)
+	loads := map[string]*workload.Run{
+		"leases": u.record("leases", workload.Options{Renewals: 100}),
+		"events": u.record("events", workload.Options{Renewals: 300, Stripes: 2}),
+	}
+	roll := func(program string, machines ...string) {
+		u.install(program, machines...)
+		u.Executable = program
+		u.change("restart")
+		u.waitReady()
+		u.expectVersion(version.Oldest)
+		u.change("check")
+	}
+	roll(this, "a")
+	refused(t, u.Cluster, "install the new program on every machine", "finalize", "--config", u.ConfigFile)
+	roll(this, "b", "c")
+	backup := filepath.Join(t.TempDir(), "backup")
+	u.change("backup", backup)
+
+	roll(old, upgraded...)
+	run(t, u.Cluster, "verify", backup)
+	u.restartSupervisors(upgraded...)
+	for _, p := range harness.Processes(u.waitReady()) {
+		if p.Protocol != version.Oldest {
+			t.Errorf("%s has not gone back", p.ID)
+		}
+	}
+
+	roll(this, upgraded...)
+	u.change("finalize")
+	u.expectVersion(version.Newest)
+	u.install(old, "b")
+	refused(t, u.Cluster, "put the newer program back", "restart", "--config", u.ConfigFile)
+	u.install(this, "b")
+	u.restartSupervisors(upgraded...) // so that each replays entries of both versions
+	u.judge(loads)
+	u.change("check")
+
+	logs, err := filepath.Glob(filepath.Join(u.Dir, "*", "logs", "*"))
+	if check(t, err); len(logs) == 0 {
+		t.Error("there are no logs")
+	}
+	for _, name := range logs {
+		if said := read(t, name); strings.Contains(said, "is an old copy") || strings.Contains(said, "panic: ") {
+			t.Errorf("%s says:\n%s", name, said)
+		}
+	}
+}
+
+func TestTheLastReleasesDirectoriesBackupsAndArchivesOpenWhole(t *testing.T) {
+	t.Parallel()
+	for _, stripes := range []int{1, 2} {
+		t.Run(fmt.Sprint(stripes, " stripes"), func(t *testing.T) {
+			t.Parallel()
+			config := fmt.Sprintf(archivedLayout, stripes)
+			c := harness.New(t, harness.Options{Config: config})
+			this := c.Executable
+			c.Executable = harness.Release(t, harness.RollingRelease)
+			c.Up()
+			archive, backup, dice := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "backup"), rand.New(rand.NewPCG(1, 2))
+			lease, err := c.Client("a").Grant(patient(t), 3600)
+			check(t, err)
+			archiveWrites := func() (keys map[string]string, moment string) {
+				follower := c.Follow(archive)
+				c.AwaitArchived(archive)
+				for range 5 {
+					stir(t, c.Client("a"), dice, lease.ID)
+				}
+				keys, _ = liveKeys(t, c.Client("a"), "/a/")
+				moment = c.AwaitArchived(archive)
+				c.AwaitArchived(archive)
+				follower.Signal(syscall.SIGTERM)
+				_ = follower.Wait()
+				return keys, moment
+			}
+			want, moment := archiveWrites()
+			run(t, c, "backup", backup, "--dir", c.Dir)
+			c.Stop()
+
+			expectKeys := func(what string, in *harness.Cluster, want map[string]string) {
+				got, _ := liveKeys(t, in.Client("a"), "/a/")
+				sameKeys(t, what, got, want)
+				if left, err := in.Client("a").TimeToLive(patient(t), lease.ID); err != nil || left.GrantedTTL != 3600 || len(want) == 0 {
+					t.Errorf("%s has %d keys, and the lease %+v, %v", what, len(want), left, err)
+				}
+			}
+			c.Executable = this
+			c.Up()
+			expectKeys("the directory", c, want)
+			run(t, c, "finalize", "--dir", c.Dir)
+			later, _ := archiveWrites()
+			c.Stop()
+			run(t, c, "verify", backup)
+			expectKeys("the backup", harness.Start(t, harness.Options{Config: config, Args: []string{"--restore", backup}}), want)
+			expectKeys("the archive", restoreMoment(t, c, config, archive, "--time", moment), want)
+			sameKeys(t, "the archive that this build went on with", archivedKeys(t, c, archive, "/a/"), later)
+		})
+	}
+}
