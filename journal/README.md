@@ -98,6 +98,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [log-format](log-format.md): Every sector of the log stands alone.
 - [distrusting-restarted-disks](distrusting-restarted-disks.md): A restarted disk does not vote until it is proven.
 - [a-verdict-in-the-log](a-verdict-in-the-log.md): A replica that differs, and that no majority backs, serves nothing.
+- [the-group-keeps-each-logs-mileage](the-group-keeps-each-logs-mileage.md): Peers remember how far each log has come, and overrule a machine that vouches for an older one.
 - [sealing-a-disk](sealing-a-disk.md): A clean stop seals a disk, so a reboot does not need every machine.
 - [vouching-for-a-whole-site](vouching-for-a-whole-site.md): One command, or one setting, brings a site back from a power cut.
 - [one-name-for-each-history](one-name-for-each-history.md): Each lineage has a name, and only a majority overrules one.

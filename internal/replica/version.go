@@ -29,11 +29,14 @@ func newVersionGate(log *wal.Log) *versionGate {
 func (g *versionGate) least() version.Number { return max(version.Oldest, g.log.Required()) }
 
 func (g *versionGate) require(n version.Number) error {
-	if n <= g.least() {
-		return nil
+	var err error
+	if n > g.least() {
+		err = g.log.Require(n)
 	}
-	defer g.shut()
-	return g.log.Require(n)
+	if max(n, g.least()) > version.Oldest { // a peer's mileages may have raised the log before the state
+		g.shut()
+	}
+	return err
 }
 
 // check passes if a connection of a version may be used.

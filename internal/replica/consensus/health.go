@@ -64,7 +64,7 @@ func (n *Node) Status() Status {
 		s.Waiting = "fetching the entries that it missed"
 	}
 	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
-	s.Readable = s.Proven && n.applied.Index >= n.recovery.readableAt
+	s.Readable = s.Proven && n.recovery.trusted() && n.applied.Index >= n.recovery.readableAt
 	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
 		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks
 	return s

@@ -95,6 +95,7 @@ func (r *recovery) enter(h wal.History, then func()) {
 			r.seal = wal.Seal{}
 			clear(r.reports)
 			r.forgetHolders()
+			r.odometer.reset()
 			r.keeper.dropTokens()
 			if then != nil {
 				then()

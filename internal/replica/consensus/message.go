@@ -39,6 +39,7 @@ type Message struct {
 	Lateness              int           // see Node.Late
 	Distance              time.Duration // its round trip to a quorum, or 0 if that is not known
 	Unreached             Set           // replicas that its routers cannot reach
+	Mileages              Mileages      // none before version.Mileages
 
 	Raft     *raftpb.Message
 	Report   *Report
@@ -94,11 +95,15 @@ const (
 	leapMessage
 	missedMessage
 	fillMessage
+	mileagesPrefix // and then one of the others
 )
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
 	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, m.Held, m.QuorumHeld, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.BehindGap, m.Idle, m.Drowsy)
+	if len(m.Mileages) > 0 {
+		b = m.Mileages.append(append(b, mileagesPrefix))
+	}
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -146,7 +151,11 @@ func ParseMessage(b []byte) (Message, error) {
 		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()),
 		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), BehindGap: r.Bool(), Idle: r.Bool(), Drowsy: r.Bool(),
 	}
-	switch kind := r.Byte(); kind {
+	kind := r.Byte()
+	if kind == mileagesPrefix {
+		m.Mileages, kind = readMileages(&r), r.Byte()
+	}
+	switch kind {
 	case plainMessage:
 		m.Resigned, m.Roll, m.Present = r.Uint(), r.Uint(), r.Uint()
 	case raftMessage:

@@ -96,6 +96,7 @@ type Node struct {
 	reach    reach
 	policy   policy
 	keeper   keeper
+	odometer odometer
 	recovery recovery
 	sealing  sealing
 	reads    reads
@@ -122,7 +123,8 @@ func assemble(c Config) *Node {
 	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs, dozes: c.Dozes}
 	n.messageBytes, n.leapBytes = min(maxMessageBytes, c.InflightBytes/4), c.LeapBytes
 	n.keeper = keeper{view: v, kept: map[uint64]keptToken{}, clock: c.Clock}
-	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
+	n.odometer = odometer{view: v, node: n, required: n.storage.Required}
+	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, odometer: &n.odometer, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
 	n.sealing = sealing{view: v, node: n, keeper: &n.keeper, recovery: &n.recovery}
 	n.election = election{view: v, node: n, mayStand: n.recovery.mayLead}
 	n.reach = reach{view: v, node: n}
@@ -161,6 +163,9 @@ func New(c Config) (*Node, error) {
 		n.leaptTo, n.unsynced.released = g.Through, g.Through
 	}
 	if err := n.readChanges(n.unsynced.released, n.last.Index); err != nil {
+		return nil, err
+	}
+	if err := n.odometer.startOdometer(c.Log.Standing().Mileages); err != nil {
 		return nil, err
 	}
 	n.meetPeers()
@@ -238,6 +243,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	n.recovery.changedAt, n.election.headway = n.now, headway{at: n.now}
 	n.policy.startPolicy()
 	n.keeper.noteLeader()
+	n.odometer.noteLeader()
 	if newTerm {
 		n.election.termBegan()
 	}
@@ -265,6 +271,9 @@ func (n *Node) Step(m Message) {
 			n.recovery.hearReport(m.From, m.History, *m.Report)
 			n.flush()
 		}
+		return
+	}
+	if !n.recovery.weighMileages(m) {
 		return
 	}
 	from.applied, from.proven, from.unreached, from.drowsy = m.Applied, m.Proven, m.Unreached, m.Drowsy
@@ -424,6 +433,9 @@ func (n *Node) flush() {
 			n.leave(func(Log) error { return err })
 		}
 	}
+	if !n.retired && !n.recovery.changing {
+		n.odometer.saveStarts()
+	}
 	n.fillGap()
 	n.wakeIfNeeded()
 }
@@ -452,7 +464,7 @@ func (n *Node) dispatch(m *raftpb.Message) {
 				n.keeper.dropTokens()
 			}
 		}
-		n.persist(DiskJob{append: m})
+		n.persist(DiskJob{append: m, then: n.odometer.countWrite(m, n.keeper.ledTerm)})
 	case raftpb.MsgStorageApply:
 		if n.gap != nil {
 			n.gap.withheld, n.unsynced.released = append(n.gap.withheld, m), lastIndexIn(m)
@@ -478,7 +490,7 @@ func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
 	m.AppliedTerm, m.Lateness, m.Distance = n.applied.Term, n.examiner.lateness, n.examiner.distance
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
-	m.Held, m.QuorumHeld, m.BehindGap = n.held(), n.quorumHeld, n.behindGap()
+	m.Held, m.QuorumHeld, m.BehindGap, m.Mileages = n.held(), n.quorumHeld, n.behindGap(), n.odometer.told
 	m.Idle, m.Drowsy = n.idle && n.role == raft.StateLeader, n.dozing || n.role != raft.StateLeader && n.drowsy()
 	return m
 }

@@ -27,7 +27,7 @@ import (
 // Either way it is proven once its disk holds a committed entry of the new term. A
 // vote needs only the log. Reads wait until the state has applied that entry.
 //
-// A disk that was sealed at a clean stop has a quicker way; see seal.go.
+// A disk that was sealed at a clean stop has a quicker way; see seal.go. Any peer can overrule a proof; see odometer.go.
 type stage uint8
 
 const (
@@ -42,8 +42,9 @@ const reportLifeTicks = 2 * electionTicks
 // A recovery decides in which history the replica takes part, and how far its disk is trusted.
 type recovery struct {
 	*view
-	node   actor
-	keeper *keeper
+	node     actor
+	keeper   *keeper
+	odometer *odometer
 
 	lineage
 	stage      stage
@@ -111,7 +112,7 @@ func (r *recovery) mayHear(m *raftpb.Message) bool {
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		return r.stage == proven || (r.stage == electing && !candidate.Before(r.floor))
+		return r.trusted() || (r.stage == electing && !candidate.Before(r.floor))
 	case raftpb.MsgTimeoutNow:
 		return r.mayLead()
 	default:
@@ -119,8 +120,10 @@ func (r *recovery) mayHear(m *raftpb.Message) bool {
 	}
 }
 
+func (r *recovery) trusted() bool { return r.stage == proven && !r.awaitsComparison() }
+
 func (r *recovery) mayLead() bool {
-	return !r.behindGap() && (r.stage == proven || r.stage == electing && !r.last.Before(r.floor))
+	return !r.behindGap() && (r.trusted() || r.stage == electing && !r.last.Before(r.floor))
 }
 
 // Joined reports whether the Node takes part in Raft, and so could use a snapshot.
@@ -142,7 +145,7 @@ func (r *recovery) report(answers uint64, askedAt int) *Report {
 }
 
 func (r *recovery) tickRecovery() {
-	settled := r.stage == proven && r.now-r.strangerAt >= reportLifeTicks
+	settled := r.trusted() && r.now-r.strangerAt >= reportLifeTicks
 	if settled || r.changing || r.now%heartbeatTicks != 1 {
 		return
 	}

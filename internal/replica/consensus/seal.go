@@ -147,6 +147,8 @@ func (r *recovery) vouch() error {
 		return errors.New("it has not joined its shard")
 	case r.forced || r.leader != 0 || slices.ContainsFunc(r.members.others, func(id uint64) bool { return r.reports[id].Leads }):
 		return errors.New("it is rejoining by itself")
+	case slices.ContainsFunc(r.later(r.reports), func(id uint64) bool { return r.reports[id].Last.Index > FoundingIndex }):
+		return fmt.Errorf("the data of %s is from a later restore or recovery", r.names(r.later(r.reports)))
 	default:
 		if err := r.checkSealIsVoid(); err != nil {
 			return err

@@ -47,7 +47,8 @@ type peer struct {
 	applied, held         uint64
 	proven, behindGap     bool
 	drowsy                bool
-	diskTicks, applyTicks int // the ages of its oldest jobs
+	compared              bool // its mileages, at least once
+	diskTicks, applyTicks int  // the ages of its oldest jobs
 	lateness              int
 	distance              time.Duration
 	unreached             Set // by its routers

@@ -25,9 +25,14 @@ type Lineage struct {
 	Token  uint64 // this replica's share of the ID, if it was a founder
 }
 
-// SetLineage durably stores what Standing reports.
+// SetLineage durably stores what Standing reports. A new history has no mileages.
 func (l *Log) SetLineage(lineage Lineage) error {
-	return l.amend(func(c *change) { c.lineage = lineage })
+	return l.amend(func(c *change) {
+		if c.lineage.History != lineage.History {
+			c.mileages = ""
+		}
+		c.lineage = lineage
+	})
 }
 
 // PeekHistory returns the history of the log in a directory, which may be in use. It changes no file.
@@ -61,6 +66,11 @@ func PeekOwner(fs disk.FS, path string) (Identity, bool) {
 		}
 	}
 	return Identity{}, false
+}
+
+// replaces reports whether this history was begun apart from another, and not before it.
+func (h History) replaces(other History) bool {
+	return h.Epoch > other.Epoch || h.Epoch == other.Epoch && h.ID != other.ID && h.ID != 0 && other.ID != 0
 }
 
 // Name returns one number that tells this history from others.

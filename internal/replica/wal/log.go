@@ -81,6 +81,8 @@ type Standing struct {
 	Seal Seal
 	// Copied is the index of the last snapshot that it took from a peer, or 0 if MarkCompared has covered that.
 	Copied uint64
+	// Mileages says how far each member's log had come in this history, in package consensus's encoding.
+	Mileages string
 }
 
 // Standing never waits for the disk.
@@ -88,7 +90,7 @@ func (l *Log) Standing() Standing {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage, Seal: v.seal, Copied: v.copied}
+	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage, Seal: v.seal, Copied: v.copied, Mileages: v.mileages}
 	switch {
 	case v.lost:
 		s.Why = cmp.Or(v.whyLost, "the log lost data before this start")
@@ -101,6 +103,16 @@ func (l *Log) Standing() Standing {
 // MarkProven durably clears Lost, and has the witness vouch for the log from now on.
 func (l *Log) MarkProven() error {
 	return l.amend(func(c *change) { c.lost, c.prove = false, true })
+}
+
+// MarkLost durably sets Lost.
+func (l *Log) MarkLost() error {
+	return l.amend(func(c *change) { c.lost = true })
+}
+
+// SetMileages durably stores what Standing reports.
+func (l *Log) SetMileages(mileages string) error {
+	return l.amend(func(c *change) { c.mileages = mileages })
 }
 
 // MarkCompared durably clears Copied, unless that is after an index.

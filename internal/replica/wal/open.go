@@ -172,7 +172,7 @@ func (l *Log) recover(wholeSnapshot, giveUpUnreadable bool) error {
 	l.tail.commit = m.commit
 	l.cacheAfter(m.commit)
 	l.view.proven = verdict == current && seen.Proven && !m.lost
-	return l.witness.Store(Testimony{Write: h.lastWrite(), Run: m.run, Proven: l.view.proven})
+	return l.witness.Store(Testimony{Write: h.lastWrite(), Run: m.run, History: m.lineage.History, Proven: l.view.proven})
 }
 
 // load reads and checks all that the newest manifest names, and changes no file.
@@ -223,6 +223,8 @@ func (h history) against(seen Testimony) verdict {
 	case last == seen.Write && m.run == seen.Run,
 		last == seen.Write+1 && m.priorRun == seen.Run: // died between a sync and its testimony
 		return current
+	case m.lineage.replaces(seen.History): // restored or founded by another user, or in another place
+		return unwitnessed
 	default:
 		return behind
 	}
@@ -285,5 +287,5 @@ func (l *Log) replace(m manifest, entries []*raftpb.Entry, proven bool) error {
 	if err := l.dir.createLog(m, entries); err != nil {
 		return err
 	}
-	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run, Proven: proven})
+	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run, History: m.lineage.History, Proven: proven})
 }

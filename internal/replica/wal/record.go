@@ -24,6 +24,7 @@ type manifest struct {
 	lineage     Lineage
 	seal        Seal
 	copied      uint64 // Standing.Copied
+	mileages    string // Standing.Mileages
 	lost        bool
 	endsSegment bool // and the next segment exists
 }
@@ -81,10 +82,13 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 	}
 	b = b[:0]
 	for _, field := range m.trailer() {
-		if field == &m.copied && m.copied|m.last|m.headEnd == 0 { // they are the last, and seldom set
+		if field == &m.copied && m.copied|m.last|m.headEnd == 0 && m.mileages == "" { // they are the last, and seldom set
 			break
 		}
 		b = codec.AppendUint(b, *field)
+	}
+	if m.mileages != "" {
+		b = codec.AppendBytes(b, m.mileages)
 	}
 	buf.add(b)
 	return slots
@@ -108,6 +112,9 @@ func parseRecord(payload []byte, segment uint64, fileOffset int64) (record, erro
 		if r.Len() > 0 { // format 1 ends here, or has the zeros that fill its sector
 			*field = r.Uint()
 		}
+	}
+	if r.Len() > 0 {
+		rec.mileages = string(r.Bytes())
 	}
 	return rec, r.Err()
 }

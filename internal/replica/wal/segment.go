@@ -28,7 +28,7 @@ func (d directory) createLog(m manifest, entries []*raftpb.Entry) error {
 	m.last, m.headEnd = 0, 0
 	encodeRecord(&buf, m, entries, m.firstWrite, headerBytes, nil)
 	buf.finish(m.firstWrite, headerBytes)
-	return d.createSegment(m.firstWrite, formatVersion, buf.sectors)
+	return d.createSegment(m.firstWrite, m.leastFormat(), buf.sectors)
 }
 
 // A tail is what follows a segment's complete writes, from harmless to fatal.

@@ -75,11 +75,12 @@ func useWitness(path string, use func(Witness, Testimony) error) error {
 	if err != nil {
 		return err
 	}
-	seen, err := fileWitness{f}.Load()
+	w := &fileWitness{f}
+	seen, err := w.Load()
 	if err == nil {
-		err = use(fileWitness{f}, seen)
+		err = use(w, seen)
 	}
-	return errors.Join(err, f.Close())
+	return errors.Join(err, w.file.Close())
 }
 
 // removeNotes removes a replica's notes that name a witness.

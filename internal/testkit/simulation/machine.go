@@ -33,6 +33,8 @@ type machine struct {
 
 	// amnesiac: the disk may have lost acknowledged data, and has not been proven since.
 	amnesiac bool
+	// misled: the witness has gone back with the disk, and no peer has told the replica yet.
+	misled bool
 	// newcomer: the disk started empty, and has not been proven yet.
 	newcomer bool
 	trusted  logEnd // when the disk was last written while proven
@@ -150,6 +152,7 @@ func (m *machine) start() {
 	if log.Standing().Lost && !m.amnesiac && !m.newcomer {
 		violated("replica %d reports a loss, but its disk kept all that was synced: %s", m.id, log.Standing().Why)
 	}
+	m.misled = m.misled && log.Standing().Proven
 	startProcess(m, log)
 }
 

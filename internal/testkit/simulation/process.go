@@ -181,7 +181,7 @@ func (p *process) planWrite() {
 	jobs := p.diskJobs
 	p.once(&p.diskStalled, p.diskDelay(), func() {
 		gap, copied := p.log.Gap(), p.log.Standing().Copied
-		if err := consensus.Write(p.log, jobs); errors.Is(err, consensus.ErrSuperseded) || errors.Is(err, consensus.ErrGapDropped) {
+		if err := consensus.Write(p.log, jobs); errors.Is(err, consensus.ErrSuperseded) || errors.Is(err, consensus.ErrGapDropped) || p.amnesiac && errors.Is(err, consensus.ErrBehind) {
 			p.amnesiac = true
 			p.kill()
 			p.startAfter(time.Millisecond)
@@ -198,10 +198,7 @@ func (p *process) planWrite() {
 			return
 		}
 		p.noteGap(gap, copied)
-		if p.log.Standing().Proven {
-			p.checkTrust()
-			p.amnesiac, p.newcomer = false, false
-		}
+		p.checkStanding()
 		p.later(p.upTo(time.Millisecond), func() {
 			if p.diskJobs = p.diskJobs[len(jobs):]; len(p.diskJobs) > 0 {
 				p.planWrite()
@@ -225,6 +222,22 @@ func endOf(log *wal.Log) logEnd {
 	term, err := log.Term(last)
 	must(err)
 	return logEnd{log.Standing().History, hard.GetTerm(), consensus.Position{Term: term, Index: last}}
+}
+
+func (p *process) checkStanding() {
+	switch s := p.log.Standing(); {
+	case s.Lost && !p.amnesiac && !p.newcomer:
+		violated("replica %d takes its log for an old one, but its disk kept all that was synced", p.id)
+	case s.Lost:
+		p.misled = false
+	case s.Proven && p.misled:
+		if end := endOf(p.log); end != p.opened {
+			violated("replica %d has gone on to %+v from an old disk, on its witness's word", p.id, end)
+		}
+	case s.Proven:
+		p.checkTrust()
+		p.amnesiac, p.newcomer = false, false
+	}
 }
 
 // checkTrust catches an old disk that is trusted as it is, whether or not that goes on to lose a write.
@@ -254,6 +267,10 @@ func (p *process) planApply() {
 		for i, e := range job.Entries {
 			p.applyEntry(e, job.batches[i])
 			stamped = stamped || len(e.Data) > 0
+		}
+		if err := p.log.Require(p.store.Stats().Version); err != nil {
+			p.fail(err)
+			return
 		}
 		p.later(p.upTo(time.Millisecond), func() {
 			if p.beginOrdering(); stamped && !p.node.Serving() {

@@ -43,6 +43,9 @@ without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confi
 without "the lease clock's restart" internal/replica/consensus/clock.go 's/ShardClock{stamp, now, stamp}/ShardClock{stamp, c.at, stamp}/'
 without "the wait before a lean snapshot is kept" internal/replica/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
 
+test=Images
+without "the peers' mileages" internal/replica/consensus/behind.go 's/r\.odometer\.knownFurther(m)/false/'
+
 test=Gaps
 without "the holders of a gap" internal/replica/consensus/holder.go 's/min(n\.quorumHeld, n\.held())/n.held()/'
 without "the wait for a gap to fill" internal/replica/consensus/gap.go 's/through == g\.end\.Index {/true {/'

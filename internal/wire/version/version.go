@@ -33,6 +33,9 @@ const (
 // First is in force in a group whose log has no Stamp. Builds of the protocols before it speak only their own.
 const First Number = 9
 
+// Mileages is the first version in which a group keeps how far each member's log has come.
+const Mileages Number = 10
+
 const firstFormat = 5
 
 // Format returns the format of the log and the state of a group in which n is in force.
