@@ -60,3 +60,15 @@ Both failed in the first whole run of 29497ab6, after passing in every earlier o
 The disk had under 37 GB free. In the failure whose logs I kept, the event shard cut its history for lack of disk, and from ten seconds later both gets and swaps of Leases took about 110 ms at their shard.
 In the other, a bare sync beside the store had a p99 of 64 ms at that point. In a run that passed, the disk's writes doubled to 830 MB/s for six seconds there.
 So I suspect the snapshots that a tight disk calls for, at a pace that the disk does not allow. That is not confirmed. A renewal is now a get and a swap, so it waits out such a stall twice.
+
+## A run on overloaded cores
+
+22ef8551 ran its first three suites while the machine's load was about ten times its cores. Five tests failed.
+
+| Test | Cause |
+|---|---|
+| `TestTheSimulationCrossesAVersion` | The harness rewrote an edited source file for each test, while this one was compiling it. It now leaves a file that is right already |
+| `TestASocketIsHeldBackOnlyWhileItsPeerLags` | [A race in the pacer](bugs/a-socket-is-left-unwatched-with-a-backlog.md) |
+| `TestClientsKeepTheirLastEndpoint` | A lone put was refused for overload. Not traced |
+| `TestAFeedAcrossMachinesIsSmallAndOutlivesItsReplica` | Its wait for a follower's small feed ran out. Not traced |
+| `TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized` | One status had no cluster version, while most of the load's writes timed out. Not traced |

@@ -1,7 +1,7 @@
 package harness
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -30,19 +30,23 @@ func edited(t testing.TB, folder string, edits []edit) string {
 	return name
 }
 
-func writeOverlay(root, dir string, edits []edit) error {
-	replace := map[string]string{}
+func writeOverlay(root, dir string, edits []edit) (err error) {
+	texts, replace := map[string][]byte{}, map[string]string{}
 	for _, edit := range edits {
 		source, find := filepath.Join(root, edit.file), regexp.MustCompile(edit.find)
-		text, err := os.ReadFile(cmp.Or(replace[source], source))
-		if err != nil {
-			return err
+		if texts[source] == nil {
+			if texts[source], err = os.ReadFile(source); err != nil {
+				return err
+			}
 		}
-		if !find.Match(text) {
+		if !find.Match(texts[source]) {
 			return fmt.Errorf("%s no longer has %s", edit.file, edit.find)
 		}
+		texts[source] = find.ReplaceAll(texts[source], []byte(edit.put))
+	}
+	for source, text := range texts {
 		replace[source] = filepath.Join(dir, filepath.Base(source)+".txt")
-		if err := os.WriteFile(replace[source], find.ReplaceAll(text, []byte(edit.put)), 0o600); err != nil {
+		if err := writeIfChanged(replace[source], text); err != nil {
 			return err
 		}
 	}
@@ -50,5 +54,13 @@ func writeOverlay(root, dir string, edits []edit) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, overlayFile), overlay, 0o600)
+	return writeIfChanged(filepath.Join(dir, overlayFile), overlay)
+}
+
+// writeIfChanged leaves alone a file that another test may be compiling.
+func writeIfChanged(name string, text []byte) error {
+	if old, _ := os.ReadFile(name); bytes.Equal(old, text) {
+		return nil
+	}
+	return os.WriteFile(name, text, 0o600)
 }

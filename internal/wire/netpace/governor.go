@@ -181,4 +181,4 @@ func (g *governor) inNeed(s sample) bool {
 
 func (g *governor) heldBack() bool { return g.held > 0 }
 
-func (g *governor) busy() bool { return g.slow < restSteps || g.heldBack() }
+func (g *governor) busy() bool { return g.slow < restSteps || g.backlogged > 0 || g.heldBack() }
