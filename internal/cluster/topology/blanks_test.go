@@ -30,3 +30,21 @@ func TestABlankLiftsNoDenial(t *testing.T) {
 		}
 	}
 }
+
+func TestARuleWrittenAsAPatternIsRefusedUnlessItWasSaved(t *testing.T) {
+	for rule, refused := range map[string]bool{
+		"{prefix: /registry/secrets/*, deny: true}": true,
+		"{prefix: /registry/*/shop/, level: high}":  true,
+		"{identity: ci-*, deny: true}":              true,
+		"{identity: '*.example.com', deny: true}":   true,
+		"{identity: '*.example.com'}":               false,
+	} {
+		text := []byte("tls: {dir: certs}\nadmission: {rules: [" + rule + "]}")
+		if _, err := Parse(text); refused != (err != nil) || refused && !strings.Contains(err.Error(), "line 2: a rule takes no patterns") {
+			t.Errorf("%s gave %v", rule, err)
+		}
+		if _, err := ParseSaved(text); err != nil {
+			t.Errorf("%s, as an earlier release saved it, gave %v", rule, err)
+		}
+	}
+}
