@@ -27,6 +27,7 @@ type claim struct {
 	left    time.Time
 	atShard time.Duration
 	detour  detour
+	guard   *guard // nil unless a write needs one
 	// renews marks a renewal, or what would be one if its Lease were smaller. keepsAlive says that its key
 	// may be a node's. It is then never rationed, so that no node is declared dead for its Lease's size.
 	renews, keepsAlive bool

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -8,7 +9,9 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -43,4 +46,44 @@ func (r *router) endRestrictedWatches() {
 // deniesAny reports whether a client is denied a verb on one of some keys.
 func (r *router) deniesAny(identity string, verb access.Verb, keys [][]byte) bool {
 	return r.restricts(identity, verb) && slices.ContainsFunc(keys, func(key []byte) bool { return !r.rules.Permits(identity, verb, key, nil) })
+}
+
+// guardLeases keeps a client from deleting a key by moving it to a lease that then ends. Where it is denied deletes,
+// it may put a key on a lease only if the key is new, or on that lease already.
+func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
+	for i := range spans {
+		if put := &spans[i]; put.Lease != 0 && !p.rules.Permits(trust.Identity(c.peer.TLS), access.Delete, put.Key, nil) {
+			c.guard = cmp.Or(c.guard, &guard{})
+			c.guard.puts = append(c.guard.puts, *put)
+		}
+	}
+	if c.guard != nil && c.reading == etcdwire.ReadsIfFails { // which is not read off a guard's response
+		c.reading = etcdwire.MayRead
+	}
+}
+
+// A guard has a write's shard make that check, in the write's own step.
+type guard struct {
+	puts   []etcdwire.Span
+	raised bool
+}
+
+// around returns a write with its guard. One that is sent again has it already.
+func (g *guard) around(op shardapi.Op, body []byte) (shardapi.Op, []byte) {
+	if !g.raised {
+		g.raised, body = true, etcdwire.Guard(op, body, g.puts)
+	}
+	return shardapi.OpTxn, body
+}
+
+// within returns the outcome of the write itself.
+func (g *guard) within(reply shardapi.Reply) shardapi.Reply {
+	ran := true
+	if reply.Code == shardapi.OK {
+		reply.Body, ran = etcdwire.Unguard(reply.Body, len(g.puts))
+	}
+	if !ran {
+		return shardapi.Reply{Code: shardapi.Denied}
+	}
+	return reply
 }
