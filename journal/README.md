@@ -177,6 +177,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-change-says-what-it-will-do](a-change-says-what-it-will-do.md): No change causes an outage unawares.
 - [a-new-shard-later](a-new-shard-later.md): A prefix moves into a new shard while it serves.
 - [an-old-map](an-old-map.md): A process with an old cluster file is refused.
+- [rules-that-lapse](rules-that-lapse.md): A router that is cut off stops answering after 15 s, and a denial waits for that.
 - [certificates-and-roles](certificates-and-roles.md): Roles are in certificates, which rotate without a restart.
 - [moving-in-and-out](moving-in-and-out.md): Import and export need only a short freeze.
 - [one-live-copier](one-live-copier.md): Split, import and export share one copier.

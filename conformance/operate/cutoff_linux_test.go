@@ -1,16 +1,17 @@
 package operate
 
 import (
-	"context"
-	"errors"
+	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/tenure"
 )
 
 func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
@@ -24,17 +25,64 @@ func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	running := f.statusOn(removed)
 	f.signalMachine(running, removed, syscall.SIGSTOP)
 	defer f.signalMachine(running, removed, syscall.SIGCONT)
+	for _, name := range others { // which ends their connections to it, or the news would wait in one of its sockets
+		f.stop(name)
+		f.start(name)
+	}
+	f.waitUntil("the shard to commit", func() bool { return harness.Shard(f.statusOn(others[0]), "default").Committing })
 	f.change("replace-machine", removed, "d", "--force")
 	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
 	f.change("apply")
+	expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/secret/a", true)
 	f.stopEach(slices.Concat(others, []string{"d"}))
-	f.signalMachine(running, removed, syscall.SIGCONT)
-
-	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
-	defer cancel()
-	var served error
-	if got, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable()); err == nil && got.Count > 0 {
-		served = errors.New("it serves a denied key")
+	for _, p := range harness.Processes(running) { // not its supervisor, for which the news may wait in a socket
+		if p.PID != 0 {
+			check(t, syscall.Kill(p.PID, syscall.SIGCONT))
+		}
 	}
-	knownbug.MayShow(t, "a removed machine that is cut off serves by its old rules", served) // unless the news waited in one of its sockets
+
+	for woke := time.Now(); time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
+		check(t, checkHidden(t, client))
+	}
+}
+
+func TestARoutersRulesHoldWhileItHearsALeaderOrMostSupervisors(t *testing.T) {
+	t.Parallel()
+	for name, silence := range map[string]func(f *fleet, others []string){
+		"no supervisor": func(f *fleet, _ []string) { f.pauseSupervisors("a", "b", "c") },
+		"no leader": func(f *fleet, others []string) {
+			for _, name := range others {
+				for _, r := range harness.Shard(f.statusOn(name), "default").Replicas {
+					if r.PID != 0 {
+						check(f.t, syscall.Kill(r.PID, syscall.SIGSTOP))
+					}
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			_, client, others := f.firstRouter()
+			put(t, client, "key", "value")
+			f.change("check")
+			silence(f, others)
+			time.Sleep(tenure.Term + 2*time.Second)
+			if got, err := client.Get(patient(t), "key", clientv3.WithSerializable()); err != nil || got.Count != 1 {
+				t.Errorf("a serializable get gave %v, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestARecoveryOfTheCatalogLiftsNoDenialOfTheCallersFile(t *testing.T) {
+	t.Parallel()
+	f, _ := foundWithSpares(t, 3, "a", "b", "c")
+	f.stop("c")
+	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+	f.change("apply")
+	f.stopEach([]string{"edge", "a", "b"})
+	f.start("c")
+	f.change("recover", "--catalog", "--accept-data-loss")
+	f.waitUntil("c to have the denial", func() bool { return strings.Contains(read(t, filepath.Join(f.Dir, "c", "cluster.yaml")), "/secret/") })
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/host/tenure"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const followPoll = time.Second
@@ -27,6 +28,7 @@ type follower struct {
 	self    topology.Process
 	machine share.Size
 	program os.FileInfo
+	trust   *trust.Store
 	log     *slog.Logger
 
 	share     atomic.Pointer[replica.Share]
@@ -35,6 +37,7 @@ type follower struct {
 
 	mu       sync.Mutex
 	seen     os.FileInfo // of the machine's file, when it was last read
+	saved    uint64      // its revision
 	latest   *topology.Cluster
 	heard    uint64 // the revision of latest, if that came from another machine; see hearsay.go
 	priority share.Priority
@@ -43,8 +46,9 @@ type follower struct {
 // start takes up the site's file.
 func (f *follower) start() (err error) {
 	s := f.site
-	f.seen, f.latest, f.callers = s.readAfter, s.cluster, tenure.NewCallers(s.cluster, stopGrace)
+	f.seen, f.saved, f.latest, f.callers = s.readAfter, s.Revision, s.cluster, tenure.NewCallers(s.cluster, stopGrace)
 	s.cluster.Kin.SetLineage(s.Lineage.ID)
+	f.trust.ShutOut(outcastsOf(s.cluster, s.cluster.Removed))
 	f.giveWay(s.cluster)
 	f.machine, err = share.Measure(s.dir.path("data"))
 	f.takeShare(s.cluster)
@@ -59,6 +63,10 @@ func (f *follower) run(ctx context.Context) {
 		}
 		failing = err != nil
 	}
+}
+
+func outcastsOf(file *topology.Cluster, removed []string) trust.Outcasts {
+	return trust.Outcasts{Machines: removed, People: file.Admission.ShutOut()}
 }
 
 func sameFile(a, b os.FileInfo) bool {
@@ -80,11 +88,12 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.seen = info; revision < f.heard && lineage == f.site.cluster.Kin.Lineage() {
+	if f.seen, f.saved = info, revision; revision < f.heard && lineage == f.site.cluster.Kin.Lineage() {
 		return f.latest, nil
 	}
 	f.site.cluster.Kin.SetLineage(lineage)
 	f.site.cluster.Follow(latest)
+	f.trust.ShutOut(outcastsOf(latest, latest.Removed))
 	f.takeShare(latest)
 	f.giveWay(latest)
 	f.callers.Follow(latest)
@@ -102,6 +111,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	report := adminapi.ProcessReport{
 		ID:          f.self.ID,
 		Dropped:     f.callers.Dropped(),
+		Lapsing:     f.callers.Lapsing(),
 		OldProgram:  !sameFile(program, f.program),
 		OldSettings: NeedsRestart(started, latest, f.self),
 	}

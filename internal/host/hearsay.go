@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -14,7 +16,7 @@ import (
 )
 
 // A router outlives its machine's disk and supervisor, and shards move meanwhile. With only cluster.yaml to go by, it would lose them member by member.
-// So while its supervisor does not keep that file current, it asks other machines where the replicas are. Any copy of its lineage will do, since all are committed.
+// So while its supervisor does not keep that file current, it asks other machines where the replicas are, and who is denied or shut out. Any copy of its lineage will do, since all are committed.
 //
 // A command restarts only the routers that answer. One that has missed a change of layout is turned away by the replicas, and begins again by itself from the latest file.
 
@@ -35,9 +37,13 @@ type hearsay struct {
 
 func (h hearsay) run(ctx context.Context) {
 	defer h.client.Close()
-	for pause.For(ctx, pause.ToBeat(followPoll)) {
+	for wait := askSoon; pause.For(ctx, wait); wait = pause.ToBeat(followPoll) {
+		heard, saved := h.revisions()
+		if h.tenure.Unconfirmed() > tenure.Term/3 {
+			h.confirm(ctx, max(heard, saved))
+		}
 		if h.tenure.IsOutdated() || !h.isSupervised(ctx) {
-			h.ask(ctx, sample(h.site.cluster.Latest().Stores(), askedAtOnce))
+			h.ask(ctx, sample(h.site.cluster.Latest().Stores(), askedAtOnce), heard)
 		}
 		if h.tenure.IsOutdated() && h.hasAnotherLayout() {
 			h.tenure.GiveWay()
@@ -56,18 +62,48 @@ func (h hearsay) isSupervised(ctx context.Context) bool {
 	return err == nil || adminapi.StatusOf(err) == http.StatusNotFound // the second is of a release with no catalog
 }
 
-func (h hearsay) ask(ctx context.Context, machines []*topology.Machine) {
-	_, heard := h.present()
+// ask takes any file from after a revision that some machines have, and returns those which have no later one than the router then has.
+func (h hearsay) ask(ctx context.Context, machines []*topology.Machine, after uint64) (agreeing []*topology.Machine) {
+	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, m := range machines {
 		asking.Go(func() {
 			var v adminapi.View
-			if h.get(ctx, m, fmt.Sprint("/catalog?after=", heard), &v) == nil {
-				h.hear(&v.State)
+			if h.get(ctx, m, fmt.Sprint("/catalog?after=", after), &v) == nil && h.hear(&v.State) {
+				mu.Lock()
+				defer mu.Unlock()
+				agreeing = append(agreeing, m)
 			}
 		})
 	}
 	asking.Wait()
+	return agreeing
+}
+
+// confirm keeps the rules of a router that hears no leader from lapsing. It goes by the same evidence as a machine that starts: see briefing.go.
+func (h hearsay) confirm(ctx context.Context, revision uint64) {
+	began, groups := time.Now(), sample(h.site.cluster.Latest().Shards, askedAtOnce)
+	isOwn := func(m *topology.Machine) bool { return m.Name == h.self.Machine.Name }
+	var others []*topology.Machine
+	for _, group := range groups {
+		for _, r := range group.Replicas {
+			if !isOwn(r.Machine) && !slices.Contains(others, r.Machine) {
+				others = append(others, r.Machine)
+			}
+		}
+	}
+	agreeing := h.ask(ctx, others, revision)
+	agrees := func(m *topology.Machine) bool { return isOwn(m) || slices.Contains(agreeing, m) }
+	if slices.ContainsFunc(groups, func(group *topology.Shard) bool { return adminapi.MostOf(group, agrees) }) {
+		h.tenure.Confirm(began)
+	}
+}
+
+// confirmAlways is for a directory that runs the whole cluster, which can have no later file elsewhere.
+func confirmAlways(ctx context.Context, router *tenure.Router) {
+	for again := true; again; again = pause.For(ctx, pause.ToBeat(followPoll)) {
+		router.Confirm(time.Now())
+	}
 }
 
 // hasAnotherLayout reports whether the router would serve other shards or stripes if it began again.
@@ -77,18 +113,33 @@ func (h hearsay) hasAnotherLayout() bool {
 	return now != nil && now.Machine.Name == h.self.Machine.Name && layoutOf(latest, now) != layoutOf(started, started.Router(h.self.ID))
 }
 
-func (f *follower) hear(state *catalog.State) {
+// revisions returns those of the last file that the router has heard of, and of its machine's. The second may be
+// too high, since host.json is saved before cluster.yaml.
+func (f *follower) revisions() (heard, saved uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if lineage, saved, err := f.site.dir.position(); err != nil || state.Lineage.ID != lineage || state.FileRevision < saved || state.FileRevision <= f.heard {
-		return
+	return f.heard, f.saved
+}
+
+// hear reports whether the router then has that state's file, or a later one. It takes none that drops it.
+func (f *follower) hear(state *catalog.State) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if state.Lineage.ID != f.site.cluster.Kin.Lineage() || state.Revision == 0 {
+		return false
+	} else if state.File == "" || state.FileRevision < f.saved || state.FileRevision <= f.heard {
+		return true
 	}
-	if file, err := f.site.cluster.ParseLater([]byte(state.File)); err == nil && file.WantedOn(f.self.ID) == f.self.Machine.Name {
-		f.log.Warn("this machine's supervisor does not bring the cluster file, so the router follows another's", "revision", state.FileRevision)
-		file.Path = f.site.cluster.Path
-		f.site.cluster.Follow(file)
-		f.latest, f.heard = file, state.FileRevision
+	file, err := f.site.cluster.ParseLater([]byte(state.File))
+	if err != nil || file.WantedOn(f.self.ID) != f.self.Machine.Name {
+		return false
 	}
+	f.log.Warn("this machine's supervisor has not brought the latest cluster file, so the router follows another's", "revision", state.FileRevision)
+	file.Path, file.Removed = f.site.cluster.Path, state.Removed
+	f.site.cluster.Follow(file)
+	f.trust.ShutOut(outcastsOf(file, file.Removed))
+	f.latest, f.heard = file, state.FileRevision
+	return true
 }
 
 // present returns the site with the latest file, and that file's revision if it came from another machine.
@@ -97,5 +148,6 @@ func (f *follower) present() (_ *site, heard uint64) {
 	defer f.mu.Unlock()
 	now := *f.site
 	now.cluster, now.readAfter, now.Lineage.ID = f.latest, f.seen, f.site.cluster.Kin.Lineage()
+	now.Revision = f.saved
 	return &now, f.heard
 }

@@ -50,6 +50,7 @@ func (l *Local) take(ctx context.Context, to clerk.Copy) error {
 	if to.State == l.taken || to.Revision == 0 {
 		return nil
 	}
+	l.certificates.ShutOut(outcastsOf(to.Cluster, to.Removed)) // even if the file cannot be saved
 	if why := l.misplacedIn(to.Cluster); why != "" {
 		if why != l.misplaced {
 			l.log.Warn("this machine runs nothing", "why", why)

@@ -3,13 +3,13 @@ package replica_test
 import (
 	"context"
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host/tenure"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -71,14 +71,6 @@ func TestARouterWithAnOldMapIsServedNothing(t *testing.T) {
 	}
 }
 
-// outdating is the Tenure of a router that only notes a refusal of its layout.
-type outdating struct{ atomic.Bool }
-
-func (*outdating) Name() string               { return "" }
-func (*outdating) Refused(error)              {}
-func (o *outdating) Outdate()                 { o.Store(true) }
-func (*outdating) Await(context.Context) bool { return true }
-
 // Once the fence is up, another shard may store the keys' writes, which this one's revision would pass over.
 func TestOnlyARouterThatKnowsOfASplitIsServedBehindItsFence(t *testing.T) {
 	s := startShard(t, 1<<30)
@@ -87,16 +79,16 @@ func TestOnlyARouterThatKnowsOfASplitIsServedBehindItsFence(t *testing.T) {
 	for i, r := range copying.Default().Replicas {
 		r.Address = s.replicas()[i].Address
 	}
-	router := func(file *topology.Cluster) (progresses func() bool, tenure *outdating) {
-		tenure = &outdating{}
-		client := shardclient.New(shardclient.Options{Cluster: file, Shard: file.Default(), Tenure: tenure, Log: s.logger("router")})
+	router := func(file *topology.Cluster) (progresses func() bool, place *tenure.Router) {
+		place, _ = tenure.NewRouter(t.Context(), file, file.Routers[0].Process())
+		client := shardclient.New(shardclient.Options{Cluster: file, Shard: file.Default(), Tenure: place, Log: s.logger("router")})
 		t.Cleanup(client.Close)
 		return func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 			defer cancel()
 			none := shardapi.ChangesRequest{From: math.MaxInt64}.Append(nil)
 			return client.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: none, Linearizable: true}).Code == shardapi.OK
-		}, tenure
+		}, place
 	}
 	old, oldTenure := router(s.cluster)
 	current, currentTenure := router(copying)
@@ -112,8 +104,8 @@ func TestOnlyARouterThatKnowsOfASplitIsServedBehindItsFence(t *testing.T) {
 	if old() {
 		t.Fatal("a router that knows nothing of the split was told the revision")
 	}
-	s.await("that router to hear that its layout is old", oldTenure.Load)
-	if s.await("progress behind the fence", current); currentTenure.Load() {
+	s.await("that router to hear that its layout is old", oldTenure.IsOutdated)
+	if s.await("progress behind the fence", current); currentTenure.IsOutdated() {
 		t.Error("a router that knows of the split was turned away")
 	}
 }

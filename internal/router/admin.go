@@ -16,6 +16,8 @@ type Status struct {
 	Shards []ShardStatus `json:"shards"`
 	// SendsAway says why the router sends clients to other routers, if it does.
 	SendsAway string `json:"sends_away,omitempty"`
+	// Uncertified has the endpoints whose host the router's certificate does not list.
+	Uncertified []string `json:"uncertified,omitempty"`
 	// Lineage is the first that the router followed. It is restarted to follow another.
 	Lineage uint64 `json:"lineage,omitempty"`
 }
@@ -32,6 +34,8 @@ func (r *router) handleAdmin(mux *http.ServeMux) {
 	firstLineage := r.cluster.Kin.Lineage()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Kin.Lineage())}
+		self := cmp.Or(r.cluster.Latest().Router(r.self.ID), r.self) // its names change without a restart
+		status.Uncertified = slices.DeleteFunc(self.Endpoints(self.Ports[0]), r.trust.Covers)
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
 			status.Shards = append(status.Shards, ShardStatus{s.Name, r.shards[s].commitsEveryKey(), view.Term, view.Revision})

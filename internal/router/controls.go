@@ -32,7 +32,7 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 		go s.meter.Run(ctx, r.log)
 		s.keepRegulars(ctx, o.RunDir)
 	}
-	rules := &rulesFile{router: r, inForce: r.cluster.Admission}
+	rules := &rulesFile{router: r, latest: o.Latest, saved: r.cluster.Admission, inForce: r.cluster.Admission}
 	go func() {
 		for pause.For(ctx, rulesPoll) {
 			rules.reload()
@@ -62,34 +62,33 @@ func (r *router) laneSize() (routers int) {
 }
 
 // A rulesFile keeps a router's admission rules those of the cluster file, which the host replaces atomically.
+// If another machine has a later file, the router also denies what that does.
 type rulesFile struct {
 	*router
-	mu      sync.Mutex
-	loaded  []byte
-	inForce access.Config
+	latest         func() *topology.Cluster
+	mu             sync.Mutex
+	loaded         []byte
+	saved, inForce access.Config
 }
 
-// reload returns the rules that are then in force.
+// reload returns the rules of the machine's file, which are all that a restart is sure to keep.
 func (f *rulesFile) reload() access.Config {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	text, err := os.ReadFile(f.cluster.Path)
-	if err != nil || bytes.Equal(text, f.loaded) {
-		return f.inForce
+	if text, err := os.ReadFile(f.cluster.Path); err == nil && !bytes.Equal(text, f.loaded) {
+		f.loaded = text
+		if _, config, err := topology.ParseProtection(text); err != nil {
+			f.log.Error("the admission rules stay as they were", "file", f.cluster.Path, "error", err)
+		} else {
+			f.saved = config
+		}
 	}
-	f.loaded = text
-	config, err := topology.ParseAdmission(text)
-	if err == nil {
-		err = f.rules.Reload(config)
-	}
-	if err != nil {
-		f.log.Error("the admission rules stay as they were", "file", f.cluster.Path, "error", err)
-	} else if !config.Equal(f.inForce) {
+	if config := f.latest().Admission.And(f.saved); !config.Equal(f.inForce) && f.rules.Reload(config) == nil { // both have been checked
 		f.inForce = config
 		f.endRestrictedWatches()
 		f.log.Info("admission rules loaded", "rules", len(config.Rules))
 	}
-	return f.inForce
+	return f.saved
 }
 
 // A capFile keeps a router's caps those of the catalog, which the host replaces atomically.

@@ -90,6 +90,15 @@ func (p *port) linearizableRead(context.Context) error {
 	return nil
 }
 
+// checkHealthRead fails the get of `etcdctl endpoint health` while any stripe is down. By itself it would need only its key's.
+func (p *port) checkHealthRead(op *etcdwire.Op) error {
+	probes := len(op.End) == 0 && !op.Serializable && p.cluster.IsHealthKey(op.Key) && !p.cluster.IsAPIServerHealthKey(op.Key)
+	if probes && p.home.commitsAnyKey() && !p.home.commitsEveryKey() {
+		return outcome{code: shardapi.NoLeader}
+	}
+	return nil
+}
+
 // alarms returns those of the port's shard, as last known if it does not answer at once.
 func (p *port) alarms(ctx context.Context) shardapi.Advisories {
 	if p.home.startGlance() {

@@ -88,6 +88,9 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		go func() { call.Reply(p.answerProbe(call.Context(), call.Body(), linearizable)) }()
 		return nil
 	}
+	if err := p.checkHealthRead(&request.Ops[0]); err != nil {
+		return err
+	}
 	if op := &request.Ops[0]; op.IsPlainGet() && !p.cluster.IsHealthKey(op.Key) {
 		c, err := p.admitToOneShard(call, "read", request.Spans(), d)
 		if c.prompt = op.Serializable; err == nil {

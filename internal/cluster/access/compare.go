@@ -73,11 +73,16 @@ func (c Config) And(other Config) Config {
 	for _, theirs := range other.Rules {
 		both.add(theirs)
 	}
+	for _, name := range slices.Concat(c.ShutOut(), other.ShutOut()) {
+		if !slices.Contains(both.ShutOut(), name) {
+			both.Rules = append(both.Rules, Rule{Identity: name, Deny: true})
+		}
+	}
 	return both
 }
 
 func (c Config) addsNothingTo(other Config) bool {
-	return len(c.accessRules()) == len(c.Rules) && c.LiftedBy(other) == ""
+	return len(c.accessRules()) == len(c.Rules) && c.LiftedBy(other) == "" && c.LetInBy(other) == ""
 }
 
 // add appends a rule, unless an earlier one leaves it nothing to decide. Such a denial would still stop a range.
@@ -116,4 +121,24 @@ func (r Rule) within(bound Rule) (narrowed Rule, ok bool) {
 		}
 	}
 	return narrowed, len(narrowed.Verbs) > 0
+}
+
+// ShutOut returns the identities that a rule denies with no other condition. They also lose the admin ports, to which no rule makes an exception.
+func (c Config) ShutOut() (names []string) {
+	for _, r := range c.Rules {
+		if r.Deny && r.Identity != "" && r.Prefix == "" && len(r.Verbs) == 0 {
+			names = append(names, r.Identity)
+		}
+	}
+	return names
+}
+
+// LetInBy is LiftedBy for the admin ports.
+func (c Config) LetInBy(other Config) string {
+	for _, name := range c.ShutOut() {
+		if !slices.Contains(other.ShutOut(), name) {
+			return fmt.Sprintf("the admin ports for %q", name)
+		}
+	}
+	return ""
 }

@@ -123,8 +123,8 @@ type Request struct {
 	Healed int `json:"healed,omitempty"`
 	// Admits has the new directories that an Apply's command has seen. They take that for the operator's word on the lineage.
 	Admits []uint64 `json:"admits,omitempty"`
-	// Rules replace the catalog's with no operation. Only `keyspace up` asks that.
-	Rules *access.Config `json:"-"`
+	// Rules replace the catalog's with no operation. Only `keyspace up` and a recovery ask that.
+	Rules *access.Config `json:"rules,omitempty"`
 	// End ends the operation, if it still runs. Moves that have begun go on.
 	End bool `json:"end,omitempty"`
 	// Cap is set or lifted. A request that has one is no operation, and waits for none.

@@ -56,7 +56,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	s.conclude(before)
-	return s.checkEnforced(ctx, before, denying)
+	return errors.Join(s.checkEnforced(ctx, before, denying), s.checkShutOut(ctx, before), s.checkCertified(ctx, before))
 }
 
 func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o ApplyOptions, stamp Stamp) error {
@@ -137,7 +137,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 	if change.AdvancesSplit() {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(change.CheckAsCommand(), change.CheckMoves(), change.CheckPorts(), s.checkRoles(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
+	if err := cmp.Or(change.CheckAsCommand(), change.CheckMoves(), change.CheckPorts(), s.checkRoles(target), s.checkOwnRole(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
 		return err
 	}
 	if err != nil {
@@ -229,7 +229,7 @@ func (s *session) conclude(before *topology.Cluster) {
 		}
 	}
 	for _, r := range s.cluster.Routers {
-		if old := before.Router(r.ID); old == nil || !slices.Equal(old.Endpoints(old.Ports[0]), r.Endpoints(r.Ports[0])) {
+		if hasNewEndpoints(before, r) {
 			s.say("clients have new endpoints: `keyspace kube-flags` prints them")
 			break
 		}

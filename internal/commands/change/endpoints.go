@@ -184,3 +184,24 @@ func nameClients(clients map[netip.Addr]int) string {
 	}
 	return strings.Join(names, ", ")
 }
+
+// hasNewEndpoints reports whether clients reach a router otherwise than by an earlier file.
+func hasNewEndpoints(before *topology.Cluster, r *topology.Router) bool {
+	old := before.Router(r.ID)
+	return old == nil || !slices.Equal(old.Endpoints(old.Ports[0]), r.Endpoints(r.Ports[0]))
+}
+
+// checkCertified fails if clients would refuse a router at a new endpoint. Machines do not check each other's addresses, so nothing else shows that.
+func (s *session) checkCertified(ctx context.Context, before *topology.Cluster) error {
+	var problems []error
+	for _, r := range s.cluster.Routers {
+		var status adminapi.RouterStatus
+		if s.client.Trust == nil || !hasNewEndpoints(before, r) || s.ask(ctx, r.AdminAddress, "/status", &status) != nil {
+			continue
+		}
+		if status.Machine = r.Machine.Name; status.CertificateProblem() != "" {
+			problems = append(problems, errors.New("the change is made, but "+status.CertificateProblem()))
+		}
+	}
+	return errors.Join(problems...)
+}

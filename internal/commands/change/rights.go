@@ -1,15 +1,20 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/tenure"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // checkRoles refuses a file that seems to take a role away. A machine has roles only from its own file.
@@ -45,7 +50,7 @@ func (s *session) rulesInForce() access.Config {
 
 // checkDenials keeps another change from lifting a denial by the way.
 func (s *session) checkDenials(inForce access.Config, target *topology.Cluster, o ApplyOptions) error {
-	lifted := inForce.LiftedBy(target.Admission)
+	lifted := cmp.Or(inForce.LiftedBy(target.Admission), inForce.LetInBy(target.Admission))
 	if lifted == "" {
 		return nil
 	}
@@ -65,7 +70,7 @@ func (s *session) isDenying(target *topology.Cluster, o ApplyOptions) bool {
 	return target.Admission.LiftedBy(before) != ""
 }
 
-// checkEnforced fails if a router allows what the cluster's rules deny, as one does whose supervisor is dead.
+// checkEnforced fails if a router's file allows what the cluster's rules deny, as one does whose supervisor is dead.
 // If the command is denying, it also fails unless every router that runs, or will start, is sure to deny.
 func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, denying bool) error {
 	type place struct {
@@ -94,7 +99,7 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 	for _, address := range slices.Sorted(maps.Keys(places)) {
 		rules, answered := answers[address]
 		if p, allowed := places[address], s.cluster.Admission.LiftedBy(rules); answered && allowed != "" {
-			open = append(open, fmt.Errorf("%s still allows %s: see that `keyspace host` runs on %s, and run the command again", p.what, allowed, p.machine))
+			open = append(open, fmt.Errorf("the file of %s still allows %s: see that `keyspace host` runs on %s, and run the command again", p.what, allowed, p.machine))
 		} else if denying && p.stays && slices.Contains(silent, address) {
 			open = append(open, fmt.Errorf("%s does not answer, and may still allow what the file denies, though the change is made: bring %s back, drain it or replace it, and run the command again", p.what, p.machine))
 		}
@@ -105,7 +110,10 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 		}
 	}
 	if denying && len(open) == 0 {
-		return s.awaitHangUps(ctx)
+		if err := s.awaitHangUps(ctx); err != nil {
+			return err
+		}
+		return s.awaitLapses(ctx)
 	}
 	return errors.Join(append(open, ctx.Err())...)
 }
@@ -122,4 +130,57 @@ func (s *session) awaitHangUps(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// awaitLapses waits until a router that was dropped while it was cut off no longer serves by its rules. A supervisor that answers has stopped its own.
+func (s *session) awaitLapses(ctx context.Context) error {
+	return s.await(ctx, 2*tenure.Term, func() error {
+		for _, p := range s.askProcesses(ctx) {
+			for _, machine := range p.report.Lapsing {
+				if s.cluster.Machine(machine) == nil || !s.runs(machine) {
+					return fmt.Errorf("%s has just lost a router, which may be cut off and serve by its old rules until they lapse", machine)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// checkOwnRole refuses a file that would shut the command out halfway.
+func (s *session) checkOwnRole(target *topology.Cluster) error {
+	if own := s.client.Trust; own != nil && own.Role() < trust.Peer && slices.Contains(target.Admission.ShutOut(), own.Name()) {
+		return fmt.Errorf("a rule denies %q everything, which would shut out this command's own certificate: run it with another administrator's, or give the rule `verbs`", own.Name())
+	}
+	return nil
+}
+
+// checkShutOut fails if a command takes a certificate's role away, unless every machine has saved that. Any process would honour the role.
+// A command that changes nothing may be the repeat of one that dropped a machine.
+func (s *session) checkShutOut(ctx context.Context, before *topology.Cluster) error {
+	names := s.cluster.Admission.ShutOut()
+	for _, name := range s.state.Removed {
+		if before.Machine(name) != nil || before.Generation == s.cluster.Generation {
+			names = append(names, name)
+		}
+	}
+	if s.client.Trust == nil || len(names) == 0 {
+		return nil
+	}
+	open := make([]error, len(s.cluster.Machines))
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for i, m := range s.cluster.Machines {
+		asking.Go(func() error {
+			err := s.client.AwaitRevision(ctx, m, s.state.Revision)
+			if err != nil && s.runs(m.Name) { // it may only have been busy
+				err = s.client.AwaitRevision(ctx, m, s.state.Revision)
+			}
+			if err != nil {
+				open[i] = fmt.Errorf("%s may still let in the certificate of %q, though the change is made: see that `keyspace host` runs there or replace the machine, and run `keyspace apply`: %w", m.Name, names[0], err)
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // open has the failures
+	return errors.Join(open...)
 }

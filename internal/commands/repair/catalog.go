@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
@@ -81,6 +82,19 @@ func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss boo
 	if err != nil {
 		return err
 	}
+	if err := keepDenials(ctx, client, leader.State); err != nil {
+		return fmt.Errorf("the catalog is recovered, but may lack a denial of your file until you run `keyspace apply`: %w", err)
+	}
 	say("%s leads the catalog: run `keyspace apply` with your latest cluster file", leader.Machine)
 	return nil
+}
+
+// keepDenials gives a recovered catalog the denials of the caller's file, if that is of a generation which was lost.
+func keepDenials(ctx context.Context, client *adminapi.Client, state catalog.State) error {
+	recovered, err := client.Cluster.ParseLater([]byte(state.File))
+	if err != nil || recovered.Generation >= client.Cluster.Generation {
+		return err
+	}
+	_, err = client.Catalog().Request(ctx, catalog.Request{Rules: new(client.Cluster.Admission.And(recovered.Admission))})
+	return err
 }

@@ -51,7 +51,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 		if r.Up {
 			up++
 		}
-		if r.Problem != "" {
+		if r.Problem = cmp.Or(r.Problem, r.CertificateProblem()); r.Problem != "" {
 			problems = append(problems, r.ProcessStatus)
 		}
 	}

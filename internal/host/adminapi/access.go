@@ -72,9 +72,10 @@ func unfinishedSplit(to *topology.Shard) string {
 
 // routerView is the part of a router's own status that says which shards it knows.
 type routerView struct {
-	Shards    []struct{ Name string }
-	SendsAway string `json:"sends_away"`
-	Lineage   uint64
+	Shards      []struct{ Name string }
+	SendsAway   string `json:"sends_away"`
+	Lineage     uint64
+	Uncertified []string
 }
 
 // lacks returns a problem if the router does not know of a shard that has taken keys from one of its ports.
@@ -86,6 +87,14 @@ func (v routerView) lacks(c *topology.Cluster, r *topology.Router) string {
 		}
 	}
 	return ""
+}
+
+// CertificateProblem says why clients would refuse the router, or returns "".
+func (r RouterStatus) CertificateProblem() string {
+	if len(r.Uncertified) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("clients cannot connect to %s, since the certificate of %s does not list that host: run `keyspace certs`, and copy the new one there", r.Uncertified[0], r.Machine)
 }
 
 // UnpackedBytes returns what the shard would use of its budget if no value were packed.

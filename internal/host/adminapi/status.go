@@ -127,6 +127,8 @@ type RouterStatus struct {
 	ProcessStatus
 	Up        bool     `json:"up"`
 	Endpoints []string `json:"endpoints"`
+	// Uncertified has the endpoints whose host its certificate does not list.
+	Uncertified []string `json:"uncertified,omitempty"`
 
 	lineage uint64
 }
@@ -304,7 +306,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica, answe
 func (c *Client) describeRouter(ctx context.Context, r *topology.Router, answer Answer) RouterStatus {
 	var view routerView
 	status := RouterStatus{ProcessStatus: c.describeProcess(ctx, r.Process(), answer, &view)}
-	status.lineage = view.Lineage
+	status.lineage, status.Uncertified = view.Lineage, view.Uncertified
 	if status.Up = status.Problem == ""; status.Up {
 		status.Problem = view.lacks(c.Cluster, r)
 	}

@@ -30,6 +30,10 @@ import (
 // CommonRoutes returns the routes and metrics that every process of the store serves. lastBackup returns a Unix time.
 func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux, prometheus.Registerer) {
 	routes, registry := Routes()
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
 	}, lastBackup))
@@ -45,7 +49,7 @@ func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux
 	return routes, registry
 }
 
-// Routes returns the routes for metrics and profiles, and the metrics of any process.
+// Routes returns the route for metrics, and the metrics of any process. It has no profiles, so it may be served without TLS.
 func Routes() (*http.ServeMux, prometheus.Registerer) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -56,10 +60,6 @@ func Routes() (*http.ServeMux, prometheus.Registerer) {
 	}, func() float64 { return 1 }))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	routes.HandleFunc("/debug/pprof/", pprof.Index)
-	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return routes, registry
 }
 
@@ -141,6 +141,8 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 	this := build.String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
+		case store.Recheck(r.TLS) != nil:
+			http.Error(w, "this certificate no longer holds", http.StatusForbidden)
 		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin) && !asksIfRemoved(store, r):
 			http.Error(w, "this needs an administrator's certificate", http.StatusForbidden)
 		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):

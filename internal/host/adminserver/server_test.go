@@ -45,3 +45,14 @@ func TestAWebPageCannotReachLoopbackUnderItsOwnName(t *testing.T) {
 		}
 	}
 }
+
+// The gateway serves these to every user of its machine.
+func TestTheRoutesOfAnyProcessHaveNoProfiles(t *testing.T) {
+	routes, _ := Routes()
+	for path, want := range map[string]int{"/metrics": http.StatusOK, "/debug/pprof/goroutine": http.StatusNotFound} {
+		answer := httptest.NewRecorder()
+		if routes.ServeHTTP(answer, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)); answer.Code != want {
+			t.Errorf("%s gave %d, want %d", path, answer.Code, want)
+		}
+	}
+}

@@ -2,6 +2,8 @@ package tenure
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,14 +24,15 @@ type Callers struct {
 	lineage func() uint64
 	grace   time.Duration
 
-	mu   sync.Mutex
-	file *topology.Cluster
-	open map[*caller]bool
+	mu      sync.Mutex
+	file    *topology.Cluster
+	open    map[*caller]bool
+	lapsing map[string]time.Time // by machine, until when a router that was dropped there may hold its rules
 }
 
 // NewCallers returns a replica's side. A router that is dropped while it is connected has grace to finish its calls.
 func NewCallers(file *topology.Cluster, grace time.Duration) *Callers {
-	return &Callers{lineage: file.Kin.Lineage, grace: grace, file: file, open: map[*caller]bool{}}
+	return &Callers{lineage: file.Kin.Lineage, grace: grace, file: file, open: map[*caller]bool{}, lapsing: map[string]time.Time{}}
 }
 
 // dropsLocked does not take a router for dropped that may only have a later file.
@@ -72,6 +75,11 @@ func (all *Callers) forgetSoon(c *caller) {
 func (all *Callers) Follow(file *topology.Cluster) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	for _, r := range all.file.Routers {
+		if at := file.MachineOf(r.ID); at == nil || at.Name != r.Machine.Name {
+			all.lapsing[r.Machine.Name] = time.Now().Add(all.grace + stillCalling + Term)
+		}
+	}
 	all.file = file
 	for c := range all.open {
 		if all.dropsLocked(c) {
@@ -93,4 +101,12 @@ func (all *Callers) Dropped() (names []string) {
 		}
 	}
 	return names
+}
+
+// Lapsing returns the machines that have lost a router so lately that its rules may not have lapsed, if it runs on.
+func (all *Callers) Lapsing() []string {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	maps.DeleteFunc(all.lapsing, func(_ string, until time.Time) bool { return time.Now().After(until) })
+	return slices.Sorted(maps.Keys(all.lapsing))
 }

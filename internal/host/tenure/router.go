@@ -3,7 +3,8 @@
 // A router says who it is when it dials, and a replica whose file has dropped it turns it away. One such refusal ends the router,
 // so it does not matter that another replica, whose supervisor is dead too, would still serve it. A router dials every replica
 // several times a second, and one that has been paused opens no connection for reads until it has had time to be refused.
-// Only a router that is cut off from every replica with the new file goes on.
+//
+// A router that is cut off hears no refusal, so its rules lapse: see lapse.go.
 package tenure
 
 import (
@@ -47,6 +48,7 @@ type Router struct {
 
 	mu               sync.Mutex
 	tickedAt, wokeAt time.Time
+	confirmedAt      atomic.Pointer[time.Time] // may be read without the lock
 }
 
 // ErrDropped is the cause with which a router's context ends.
@@ -67,7 +69,7 @@ func NewRouter(ctx context.Context, file *topology.Cluster, self topology.Proces
 	return r, r.running
 }
 
-// tick returns how much longer the router is in doubt.
+// tick returns how long ago the router woke from its last long pause.
 func (r *Router) tick() time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -76,7 +78,7 @@ func (r *Router) tick() time.Duration {
 		r.wokeAt = now
 	}
 	r.tickedAt = now
-	return r.wokeAt.Add(doubtFor).Sub(now)
+	return now.Sub(r.wokeAt)
 }
 
 // Name implements shardclient.Tenure.
@@ -100,6 +102,6 @@ func (r *Router) GiveWay() { r.end(ErrOutdated) }
 
 // Await implements shardclient.Tenure. A router that is stopping for another reason still finishes its calls.
 func (r *Router) Await(ctx context.Context) bool {
-	doubt := r.tick()
+	doubt := doubtFor - r.tick()
 	return (doubt <= 0 || pause.For(ctx, doubt)) && !errors.Is(context.Cause(r.running), ErrDropped)
 }

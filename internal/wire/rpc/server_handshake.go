@@ -75,6 +75,7 @@ func (s *Server) handshake(socket net.Conn) (conn net.Conn, peer Peer, opening [
 		}
 		state := secure.ConnectionState()
 		conn, peer.TLS = secure, &state
+		defer s.hold(peer, func() { _ = socket.Close() })() // while it may stay silent
 	}
 	opening = make([]byte, 0, len(http2.ClientPreface))
 	for err == nil && len(opening) < cap(opening) && string(opening) == http2.ClientPreface[:len(opening)] {

@@ -260,6 +260,9 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
+			if beacon.Serving && beacon.Healthy {
+				c.tenure().HearLeader()
+			}
 			answers.handOver()
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)

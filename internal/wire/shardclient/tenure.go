@@ -13,6 +13,10 @@ type Tenure interface {
 	Refused(error)
 	// Outdate notes that a shard which the router serves has turned it away for its layout.
 	Outdate()
+	// HearLeader notes a beacon from a leader that commits.
+	HearLeader()
+	// Holds reports whether the router's rules are recent enough for a read that needs no leader.
+	Holds() bool
 	// Await reports whether the router may open a connection for reads. It waits while that is in doubt.
 	Await(context.Context) bool
 }
@@ -23,6 +27,8 @@ type nameless struct{}
 func (nameless) Name() string               { return "" }
 func (nameless) Refused(error)              {}
 func (nameless) Outdate()                   {}
+func (nameless) HearLeader()                {}
+func (nameless) Holds() bool                { return true }
 func (nameless) Await(context.Context) bool { return true }
 
 func (c *Client) tenure() Tenure { return cmp.Or[Tenure](c.options.Tenure, nameless{}) }

@@ -22,6 +22,19 @@ func (c *Config) ShuttingOut(file string) *Config {
 	return &own
 }
 
+// Outcasts are those whose certificates have lost their roles.
+type Outcasts struct {
+	Machines []string // beside those in the file of ShuttingOut
+	People   []string // administrators and monitors, by common name. They are left with a client's role
+}
+
+// ShutOut replaces the store's Outcasts.
+func (s *Store) ShutOut(o Outcasts) {
+	if s != nil {
+		s.outcasts.Store(&o)
+	}
+}
+
 func (c *Config) readRemoved() ([]string, error) {
 	text, err := os.ReadFile(c.removedFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -32,9 +45,10 @@ func (c *Config) readRemoved() ([]string, error) {
 
 // isRemoved goes by the subject as `keyspace certs` writes it. Another need not name its machine,
 // and a name that is in this process's own certificate is one that machines share.
-func (m *material) isRemoved(cert *x509.Certificate) bool {
-	name := cert.Subject.CommonName
-	return slices.Contains(m.removed, name) && slices.Contains(cert.Subject.OrganizationalUnit, Peer.unit()) && name != m.pair.Leaf.Subject.CommonName
+func (s *Store) isRemoved(cert *x509.Certificate) bool {
+	m, name := s.current.Load(), cert.Subject.CommonName
+	listed := slices.Contains(m.removed, name) || slices.Contains(s.outcasts.Load().Machines, name)
+	return listed && slices.Contains(cert.Subject.OrganizationalUnit, Peer.unit()) && name != m.pair.Leaf.Subject.CommonName
 }
 
 // Name returns the common name of the certificate in use, or "" without TLS.
@@ -47,7 +61,7 @@ func (s *Store) Name() string {
 
 // Removed reports whether the other end of a connection is a machine that the cluster has dropped.
 func (s *Store) Removed(state *tls.ConnectionState) bool {
-	return s != nil && state != nil && s.current.Load().isRemoved(state.PeerCertificates[0])
+	return s != nil && state != nil && s.isRemoved(state.PeerCertificates[0])
 }
 
 // roleOf returns what the other end of a connection may do.
@@ -55,7 +69,11 @@ func (s *Store) roleOf(state *tls.ConnectionState) Role {
 	if s.Removed(state) {
 		return Monitor
 	}
-	return s.config.roleOf(state.PeerCertificates[0])
+	role := s.config.roleOf(state.PeerCertificates[0])
+	if role < Peer && slices.Contains(s.outcasts.Load().People, Identity(state)) {
+		return Client
+	}
+	return role
 }
 
 var errRemoved = errors.New("has been removed from the cluster")

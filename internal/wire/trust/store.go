@@ -31,9 +31,10 @@ const reloadInterval = time.Second
 
 // A Store holds one process's certificate and the authorities that it trusts.
 type Store struct {
-	config  Config
-	current atomic.Pointer[material]
-	held    sync.Map // a set of *held
+	config   Config
+	current  atomic.Pointer[material]
+	outcasts atomic.Pointer[Outcasts]
+	held     sync.Map // a set of *held
 }
 
 // material is one consistent reading of the files.
@@ -42,6 +43,7 @@ type material struct {
 	roots *x509.CertPool
 	pair  tls.Certificate
 	until time.Time // when the certificate ends, or one that vouches for it
+	since time.Time // when it replaced another, if it did
 
 	removed []string // see ShuttingOut
 }
@@ -52,6 +54,7 @@ func Open(config *Config) (*Store, error) {
 		return nil, nil
 	}
 	s := &Store{config: *config}
+	s.ShutOut(Outcasts{})
 	if _, err := s.Reload(); err != nil {
 		return nil, err
 	}
@@ -100,6 +103,9 @@ func (s *Store) Reload() (changed bool, err error) {
 	if err := s.checkOwn(&m, chain, old); err != nil {
 		return false, fmt.Errorf("%s, checked against %s: %w", s.config.Cert, s.config.CA, err)
 	}
+	if old != nil {
+		m.since = time.Now()
+	}
 	s.current.Store(&m)
 	return true, nil
 }
@@ -142,6 +148,12 @@ func (s *Store) Expiry() time.Time { return s.current.Load().until }
 
 // Role returns the role of the certificate in use. s must not be nil.
 func (s *Store) Role() Role { return s.config.roleOf(s.current.Load().pair.Leaf) }
+
+// Covers reports whether a client that dials an endpoint would take the certificate in use for that host's.
+func (s *Store) Covers(endpoint string) bool {
+	host, _, _ := net.SplitHostPort(endpoint) // no host is covered by none
+	return s == nil || s.current.Load().pair.Leaf.VerifyHostname(host) == nil
+}
 
 // ServerTLS returns a new config that admits only certificates that may act in
 // one of the allowed roles. The caller may set NextProtos on it.
