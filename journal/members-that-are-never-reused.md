@@ -40,7 +40,7 @@ and an old disk comes with an old cluster file. With that fix, seeds 0 to 7,999 
 |---|---|
 | Learning a commit from a peer | Objects at seed 73 |
 | Waiting for a roster to settle | Objects at seed 70 |
-| Waiting for a leaver, waiting for the next voters, or excusing a removed member that an old file lists | **Does not object.** Only the argument and `TestTallyWaitsForTheMembersThatAMoveMayNeed` hold these three |
+| Waiting for a leaver, waiting for the next voters, or excusing a removed member that an old file lists | **Does not object.** Only the argument and `TestTallyWaitsForTheMembersThatAMoveMayNeed` held these three, until [scripted runs did](bugs/the-simulation-missed-three-safeguards.md) |
 
 ## What is left
 

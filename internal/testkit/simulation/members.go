@@ -193,12 +193,15 @@ func (m *machine) learn() {
 // forgetFiles takes a machine back to an older file, as an old copy of its directory would. Nothing can save a group
 // whose disks are mostly old by that file's count, so it is one with as many members as the faults count on.
 func (m *machine) forgetFiles() {
-	for m.file > 0 && len(m.listings[m.file-1]) >= m.voting && slices.Contains(roster.IDs(m.listings[m.file-1]), m.member) {
-		m.file--
-	}
-	if m.file < len(m.listings)-1 {
+	if m.takeOldestFile(); m.file < len(m.listings)-1 {
 		m.note("old cluster file", "replica", m.id)
 		m.learnSoon()
+	}
+}
+
+func (m *machine) takeOldestFile() {
+	for m.file > 0 && len(m.listings[m.file-1]) >= m.voting && slices.Contains(roster.IDs(m.listings[m.file-1]), m.member) {
+		m.file--
 	}
 }
 

@@ -61,7 +61,6 @@ func (s *stripedShard) playCatastrophe() {
 // playSuccession is a milder last act. The read goes to an ordering leader that never knew of the writes, and the stripe simply returns.
 func (s *stripedShard) playSuccession() {
 	c, w := &catastrophe{stripedShard: s}, s.order
-	s.historyEnded = true
 	c.strandWrites()
 	w.runFor(max(s.stalledAt-w.now, 0)) // so that no write goes there under the next leader, whose floor would cover these too
 	if leader := w.leader(); leader != nil {
@@ -72,6 +71,7 @@ func (s *stripedShard) playSuccession() {
 	s.cutOff = nil
 	c.putEverywhere()
 	c.check()
+	s.awaitQuiet()
 }
 
 // strandWrites cuts off the first stripe, and waits until some puts to it have timed out.

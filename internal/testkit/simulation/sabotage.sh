@@ -43,6 +43,11 @@ without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confi
 without "the lease clock's restart" internal/replica/consensus/clock.go 's/ShardClock{stamp, now, stamp}/ShardClock{stamp, c.at, stamp}/'
 without "the wait before a lean snapshot is kept" internal/replica/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
 
+test=APowerCut
+without "the wait for the next voters" internal/replica/consensus/tally.go 's/needed = append(needed, next\.voters\.\.\.)//'
+without "the wait for a leaver" internal/replica/consensus/tally.go 's/roster\.Voter, roster\.Leaver/roster.Voter/'
+without "the excuse of a removed member" internal/replica/consensus/tally.go 's/ || newest\.Removed(id)//'
+
 test=Images
 without "the peers' mileages" internal/replica/consensus/behind.go 's/r\.odometer\.knownFurther(m)/false/'
 

@@ -313,7 +313,7 @@ func (s *stripedShard) awaitQuiet() {
 			}
 		}
 		for _, revision := range deletes {
-			if v := h.valueAt(key, revision); v.value != "" && !strings.HasPrefix(key, leasedPrefix) {
+			if v := h.valueAt(key, revision); v.value != "" && strings.HasPrefix(key, "key-") {
 				violated("the range delete at revision %d left %s", revision, key)
 			}
 		}
