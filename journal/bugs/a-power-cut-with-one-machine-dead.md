@@ -12,6 +12,8 @@ One old disk and one dead machine are within what the store promises to survive 
 |---|---|
 | Trust a sound log after a power cut, as etcd does | Loses the write of the second run |
 | Have A say that B's log is as long as it last knew | A was cut off, so it does not know |
+| Have A and B commit that C is out | C can return while A is cut off. Either B then takes writes with it, which is the second run again, or a shard with two sound replicas of three stays down |
+| Go by the [mileage](../the-group-keeps-each-logs-mileage.md) that A has stored for B | It can show that B's disk is old, but never that it is current, since A was cut off |
 | A counter that no copy of the disk includes, as in a TPM | Would tell the runs apart, but takes a write to it for each sync, and hardware that we cannot count on |
 
 **What helps.** A clean stop [seals](../sealing-a-disk.md) the disk, so one reboot at a time needs nobody. Five replicas outlast one dead machine and one power cut.

@@ -20,7 +20,7 @@ import (
 //   - No voter is demoted while one with a gap could help to commit that.
 //
 // Raft's own argument needs only the index and term at which a log ends, and a leap leaves those true. No gap has a change
-// of members in it. A replica with a gap votes and acknowledges, but it neither leads nor serves.
+// of members in it. A replica with a gap votes and acknowledges, but it neither leads nor serves; see tail.go.
 
 const (
 	// A replica asks for more of its gap while fewer than so many pieces wait for its disk, and jobs for its state.

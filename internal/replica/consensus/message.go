@@ -48,6 +48,7 @@ type Message struct {
 	Leap     *Leap
 	Missed   *Missed
 	Fill     []*raftpb.Entry // the first of those that were Missed
+	Tail     *raftpb.Message // an append from nobody; see tail.go
 	Resigned uint64          // the term in which the sender has stopped leading
 	Roll     uint64          // asks the receiver to answer with this as Present; see roll.go
 	Present  uint64
@@ -96,6 +97,7 @@ const (
 	missedMessage
 	fillMessage
 	mileagesPrefix // and then one of the others
+	tailMessage
 )
 
 // Append appends the message's encoding to b.
@@ -121,6 +123,9 @@ func (m Message) Append(b []byte) []byte {
 		return appendUints(append(b, leapMessage), m.Leap.Term, m.Leap.Roster, m.Leap.To.Term, m.Leap.To.Index)
 	case m.Missed != nil:
 		return appendUints(append(b, missedMessage), m.Missed.After, m.Missed.Through.Term, m.Missed.Through.Index)
+	case m.Tail != nil:
+		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, tailMessage), m.Tail)
+		return b
 	case len(m.Fill) > 0:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, fillMessage), &raftpb.Message{Entries: m.Fill})
 		return b
@@ -184,6 +189,11 @@ func ParseMessage(b []byte) (Message, error) {
 		m.Leap = &Leap{Term: r.Uint(), Roster: r.Uint(), To: Position{Term: r.Uint(), Index: r.Uint()}}
 	case missedMessage:
 		m.Missed = &Missed{After: r.Uint(), Through: Position{Term: r.Uint(), Index: r.Uint()}}
+	case tailMessage:
+		m.Tail = &raftpb.Message{}
+		if err := proto.Unmarshal(r.Rest(), m.Tail); err != nil {
+			return Message{}, err
+		}
 	case fillMessage:
 		carrier := &raftpb.Message{}
 		if err := proto.Unmarshal(r.Rest(), carrier); err != nil {

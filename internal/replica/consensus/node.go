@@ -298,6 +298,8 @@ func (n *Node) Step(m Message) {
 		n.hearLeap(m.From, *m.Leap)
 	case m.Missed != nil:
 		n.hearMissed(m.From, *m.Missed)
+	case m.Tail != nil:
+		n.hearTail(m.Tail)
 	case len(m.Fill) > 0:
 		n.hearFill(m.Fill)
 	case m.Resigned != 0 && m.Resigned == n.term:
@@ -319,6 +321,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	case t == raftpb.MsgPreVote:
 		n.election.forgetSilentLeader(n.timeout * 2 / 3) // replicas' ticks differ in phase and rate
 		n.election.adjustTurn(m)
+		n.passTail(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
 	case n.repeatsAProbe(from, m), n.putsOffCatchingUp(from, m), n.repeatsARejection(from, m):

@@ -1,12 +1,15 @@
 package simulation
 
 import (
-	"fmt"
+	"errors"
+	"io"
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -48,6 +51,7 @@ func TestAFailoverDoesNotWaitForWhatAFollowerMissed(t *testing.T) {
 
 func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
+		w.finalize()
 		openGaps(w)
 		w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
 		leader := w.leader()
@@ -57,12 +61,80 @@ func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
 				m.startAfter(0)
 			}
 		}
-		var waits error
 		if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
-			waits = fmt.Errorf("seed %d: no write succeeds", seed)
+			t.Errorf("seed %d: no write succeeds", seed)
 		}
-		knownbug.Shows(t, "a second failover waits for a follower to catch up", waits)
 	})
+}
+
+// The usual faults seldom leave a replica with a gap and the longest log. Here they begin just then.
+func TestTailsAmongAllFaults(t *testing.T) {
+	runSeeds(t, func(seed uint64, trace io.Writer) (Result, error) {
+		w := newWorld(seed, trace)
+		return play(seed, []*world{w}, func() {
+			size := pick(w, 3, 5)
+			w.inflightBytes = pick(w, uint64(0), 4<<10)
+			w.start(size, size)
+			w.awaitRecovery()
+			w.finalize()
+			openGaps(w)
+			w.runFor(2 * time.Second)
+			leader := w.leader()
+			for _, m := range w.machines {
+				m.startAfter(w.upTo(time.Second))
+				m.loses = func(sent consensus.Message) bool {
+					if sent.Tail != nil {
+						w.note("tail passed", "replica", m.id)
+					}
+					return false
+				}
+			}
+			p := &plan{world: w, kinds: faultKinds, gap: 300 * time.Millisecond, span: 2 * time.Second}
+			if w.fillsTake = time.Second; leader != nil {
+				p.restart(leader, leader.kill)
+			}
+			p.strike()
+			w.runFor(2 * time.Second)
+			w.endFaults()
+			w.awaitRecovery()
+		})
+	}, "tail passed")
+}
+
+func TestAFailoverAfterAMissedMove(t *testing.T) {
+	w := newWorld(1, nil)
+	defer w.stop()
+	w.addMachines(4)
+	w.start(3, 3)
+	w.awaitRecovery()
+	away, newcomer := w.machines[2], w.machines[3]
+	away.diskStalled++
+	w.moveFirstSeatTo(newcomer)
+	w.awaitRoster(func(r roster.Roster) bool { return len(r.Members) == 4 })
+	away.kill()
+	away.diskStalled--
+	w.runFor(3 * time.Second)
+	missed := w.history.lastIndex
+	w.runFor(time.Second)
+	w.fillsTake = time.Hour
+	leader := w.leader()
+	for _, m := range w.machines {
+		m.loses = func(m consensus.Message) bool { return m.Raft.GetType() == raftpb.MsgApp && m.Raft.GetIndex() < missed }
+	}
+	voters := leader.process.node.Status().Voters
+	w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != leader && m != away && slices.Contains(voters, m.member) })].kill()
+	away.startAfter(0)
+	var waits error
+	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+		waits = errors.New("no write succeeds")
+	}
+	for _, m := range w.machines {
+		m.loses = nil
+	}
+	w.fillsTake = 0
+	w.endFaults()
+	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+	knownbug.Shows(t, "a failover waits for a follower that has missed a change of members", waits)
 }
 
 func TestARecoveryKeepsWhatCameBeforeAGap(t *testing.T) {

@@ -30,7 +30,7 @@ func (m *machine) returnTo(i image) {
 	m.witness, m.amnesiac, m.misled = &i.witness, true, true
 }
 
-func (w *world) keepMileages() {
+func (w *world) finalize() {
 	for _, m := range w.inUse() {
 		must(m.process.log.Require(clusterversion.Mileages))
 	}
@@ -57,7 +57,7 @@ func TestAPeerThatMissedTheWritesStillKnowsAnOldLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachShard(t, func(w *world, seed uint64) {
-				w.keepMileages()
+				w.finalize()
 				absent, writers := w.machines[:w.minority()], w.machines[w.minority():]
 				m := writers[int(seed/2)%len(writers)]
 				old := age(m)
@@ -92,7 +92,7 @@ func TestAnOldLogWaitsForThePeerThatKnowsBetter(t *testing.T) {
 		w := newWorld(seed, nil)
 		w.start(3, 3)
 		w.awaitRecovery()
-		w.keepMileages()
+		w.finalize()
 		m, away, knowing := w.machines[0], w.machines[1], w.machines[2]
 		away.kill()
 		w.require(failoverLimit, "no write succeeds with a minority down", w.writesSince(w.now))
@@ -125,7 +125,7 @@ func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(t *testing.T) {
 		})
 		finalized := seed%2 == 0
 		if finalized {
-			w.keepMileages()
+			w.finalize()
 		}
 		m := w.machines[w.leader().id%3]
 		old, at := m.takeImage(), m.process.node.Status().Last.Index
@@ -148,7 +148,7 @@ func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(t *testing.T) {
 // A leader that is resumed from a snapshot of its memory goes on in its term, with its mileage as it was.
 func TestAFollowerTakesNoEntryFromALeadersPast(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
-		w.keepMileages()
+		w.finalize()
 		leader := w.leader()
 		var past consensus.Message
 		leader.loses = func(m consensus.Message) bool { past, leader.loses = m, nil; return false }
@@ -196,7 +196,7 @@ func TestImagesAmongAllFaults(t *testing.T) {
 			size := pick(w, 3, 5)
 			w.start(size, size)
 			w.awaitRecovery()
-			w.keepMileages()
+			w.finalize()
 			images := slices.Repeat([]faultKind{{"image", (*plan).putAnImageBack}}, len(faultKinds)/2)
 			(&plan{world: w, kinds: slices.Concat(faultKinds, images), gap: time.Second, span: time.Second}).strike()
 			w.runFor(6 * time.Second)

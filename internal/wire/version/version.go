@@ -36,6 +36,9 @@ const First Number = 9
 // Mileages is the first version in which a group keeps how far each member's log has come.
 const Mileages Number = 10
 
+// Tails is the first version in which a replica with a gap passes entries to one that would lead.
+const Tails Number = 10
+
 const firstFormat = 5
 
 // Format returns the format of the log and the state of a group in which n is in force.
