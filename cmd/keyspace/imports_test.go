@@ -33,7 +33,8 @@ var mayImport = map[string]string{
 	"quick":    "",
 	"warm":     "",
 	"rpc":      "netpace presence quick tlsio warm",
-	"trust":    "pause",
+	"inplace":  "",
+	"trust":    "inplace pause",
 	"disk":     "faults",
 
 	// What routers and replicas agree on.

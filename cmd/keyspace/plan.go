@@ -8,11 +8,11 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/wire/inplace"
 )
 
 func planCommand() *cobra.Command {
@@ -99,5 +99,5 @@ func replaceFile(name string, text []byte) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(target, text, 0o644)
+	return inplace.Write(target, text, 0o644)
 }

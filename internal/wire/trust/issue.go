@@ -19,7 +19,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"example.com/keyspace.git/internal/wire/inplace"
 )
 
 const (
@@ -177,10 +177,10 @@ func write(template *x509.Certificate, issuer *Authority, certFile, keyFile stri
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+	if err := inplace.Write(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
 		return err
 	}
-	return renameio.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certDER}), 0o644)
+	return inplace.Write(certFile, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certDER}), 0o644)
 }
 
 func missing(name string) bool {
