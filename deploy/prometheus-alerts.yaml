@@ -114,7 +114,7 @@ groups:
           runbook: docs/monitoring.md#keyspacebackupold
 
       - alert: KeyspaceArchiveBehind
-        expr: 60 < time() - max by (shard) (max_over_time(keyspace_replica_archived_timestamp_seconds[1d])) < 86400
+        expr: time() - max by (shard) (max_over_time(keyspace_replica_archived_timestamp_seconds[1d]) > 0) > 60
         for: 2m
         labels: {severity: ticket}
         annotations:

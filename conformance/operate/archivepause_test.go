@@ -95,6 +95,9 @@ func TestAnArchiveWhoseShardIsDown(t *testing.T) {
 	c.AwaitArchived(archive)
 	put(t, c.Client("default"), "secret", "later")
 	c.AwaitArchived(archive)
+	if age := time.Since(time.UnixMilli(harness.Shard(c.Status(), "a").Replicas[0].Archived)); age > time.Minute {
+		t.Errorf("status has the archive %v behind", age)
+	}
 	c.Kill("a-1")
 	time.Sleep(30 * time.Second)
 	if !harness.Await(time.Second, func() bool {

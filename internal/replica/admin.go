@@ -85,6 +85,8 @@ type Status struct {
 
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
+	// Archived is what a continuous backup last told it: see MomentRequest.
+	Archived int64 `json:"archived,omitempty"`
 
 	Access Access `json:"access"`
 }
@@ -189,7 +191,7 @@ func (p *process) status() Status {
 	s.Waiting, s.Healthy, s.History, s.CutOff = node.Waiting, role.healthy, node.Name(), cutOff
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
-	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
+	s.CompactRevision, s.SnapshotBytes, s.Archived = stats.CompactRevision, c.log.Sizes().Snapshot, p.metrics.archived.Load()
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	if gap := c.log.Gap(); gap.After != 0 {
 		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true

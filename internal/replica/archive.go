@@ -60,7 +60,7 @@ func (c *core) serveMoment(w http.ResponseWriter, r *http.Request) error {
 		return errOtherReplica
 	}
 	if request.Archived != 0 {
-		c.metrics.archived.Set(float64(request.Archived) / 1000)
+		c.metrics.archived.Store(request.Archived)
 	}
 	if err := c.awaitMark(r.Context(), request.Mark, archiveWithin); err != nil {
 		return err

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -14,7 +16,7 @@ type metrics struct {
 	changesSent  prometheus.Counter
 	relayed      prometheus.Counter
 	historyCuts  *prometheus.CounterVec
-	archived     prometheus.Gauge
+	archived     *atomic.Int64 // MomentRequest.Archived
 }
 
 func (p *process) registerMetrics(diskRate func() int64) metrics {
@@ -63,8 +65,10 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
 	}
 	gauge("link_sent_bytes_per_second", "What this machine sends, for all its processes. Feeds move to where it is least.", func() int64 { return p.link.sentPerSecond(p.now()) })
+	archived := new(atomic.Int64)
+	gauge("archived_timestamp_seconds", "The latest time to which a continuous backup has told this replica that it can restore the shard, or 0.", func() int64 { return archived.Load() / 1000 })
 	return metrics{
-		archived:    factory.NewGauge(prometheus.GaugeOpts{Name: "archived_timestamp_seconds", Help: "The latest time to which a continuous backup has told this replica that it can restore the shard, or 0."}),
+		archived:    archived,
 		historyCuts: factory.NewCounterVec(prometheus.CounterOpts{Name: "history_cuts_total", Help: "Seconds in which history was due for compaction for want of memory, or of room on one of the group's disks."}, []string{"short_of"}),
 		changesSent: factory.NewCounter(prometheus.CounterOpts{Name: "changes_sent_bytes_total", Help: "Changes sent to routers for their watches."}),
 		relayed:     factory.NewCounter(prometheus.CounterOpts{Name: "relayed_entries_total", Help: "Entries that this leader had one follower pass on to another."}),

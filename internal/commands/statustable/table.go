@@ -64,6 +64,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 	writeUnpacked(w, s, all)
 	writeProblems(w, problems, all)
 	writeAdvice(w, s, all)
+	writeArchive(w, s, all)
 	writeCatalog(w, s.Catalog, all)
 	return w.Flush()
 }

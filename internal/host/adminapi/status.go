@@ -88,6 +88,8 @@ type ReplicaStatus struct {
 
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
+	// Archived is the latest time to which a continuous backup has told it that the shard can be restored, in Unix milliseconds.
+	Archived int64 `json:"archived,omitempty"`
 
 	// ClusterVersion is the one in force in its group.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
@@ -299,6 +301,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica, answe
 		status.Member = cmp.Or(own.Member, r.RaftID)
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
+		status.Archived = own.Archived
 	}
 	return status
 }
