@@ -76,7 +76,7 @@ func hostCommand() *cobra.Command {
 	addTracingFlags(cmd, &o.RouterFlags)
 	addRestoreFlags(cmd, func(dir string, empty []string) {
 		o.Found, o.Layout, o.Removed = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Layout(dir), backup.Removals(dir)
-		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)
+		o.Rejoin, o.Backup = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Identity(dir)
 	})
 	cmd.MarkFlagsMutuallyExclusive("join", "init")
 	cmd.MarkFlagsMutuallyExclusive("join", "restore")

@@ -1,13 +1,18 @@
 package operate
 
 import (
+	"io"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/commands/backup"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 func TestABackupSavesTheShardsThatAreUpAndNeverPassesForWhole(t *testing.T) {
@@ -47,4 +52,25 @@ func TestABackupSavesTheShardsThatAreUpAndNeverPassesForWhole(t *testing.T) {
 		}
 		put(t, client, prefix+"shop/b", "new")
 	}
+}
+
+// fillingDisk has no room for the default shard.
+type fillingDisk struct{ disk.FS }
+
+func (d fillingDisk) Create(path string, use disk.Use) (disk.File, error) {
+	if strings.HasPrefix(filepath.Base(path), "default.") {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, use)
+}
+
+func TestABackupThatFillsItsDiskCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, harness.Options{Config: twoLoneShards}), t.TempDir()
+	admin, err := host.OpenDir(c.Dir)
+	check(t, err)
+	if backup.Take(t.Context(), admin, fillingDisk{disk.OS()}, dir, io.Discard) == nil {
+		t.Fatal("the backup passed with a full disk")
+	}
+	run(t, c, "backup", dir, "--dir", c.Dir)
 }

@@ -46,7 +46,7 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 			} else {
 				expectDenied(t, client, "/secret/a", true)
 			}
-			f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation == 1 })
+			f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation > 0 })
 			f.waitReady()
 			f.change("apply")
 			expectDenied(t, client, "/secret/a", true)
@@ -195,7 +195,7 @@ func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 			f, first, saved := restoredOn(t, "a", "b", "c")
 			write(t, f.ConfigFile, read(t, first)+hiding)
 			f.push(f.file())
-			f.waitUntil("c to have the denial", func() bool { return f.fileOn("c").Generation == 1 })
+			f.waitUntil("c to have the denial", func() bool { return f.fileOn("c").Generation > 0 })
 			f.stop("c")
 			f.wipe("a", "b")
 			write(t, f.ConfigFile, read(t, first))

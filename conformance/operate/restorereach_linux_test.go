@@ -3,12 +3,15 @@ package operate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -127,4 +130,88 @@ func TestARestoreWithAFixedCommandLine(t *testing.T) {
 	f.startEach(all)
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "later")
 	run(t, f.Cluster, "verify", awaitFiles(t, filepath.Join(f.Dir, "a", "restored-*"), 1)[0])
+}
+
+func TestAFileFromBeforeARestoreUndoesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	f, saved, all := foundOneShard(t), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	f.change("backup", saved)
+	first := read(t, f.ConfigFile)
+	f.raiseBudget()
+	f.change("apply")
+	abandoned := read(t, f.ConfigFile)
+	write(t, f.ConfigFile, first)
+	f.wipe(all...)
+	for _, name := range all {
+		f.start(name, "--restore", saved)
+	}
+	f.waitReady()
+	f.edit("shards: [default]", "shards: [{name: default, budget: 700MiB}]")
+	f.change("apply")
+	write(t, f.ConfigFile, abandoned)
+	refused(t, f.Cluster, "could undo a change", "apply", "--config", f.ConfigFile)
+}
+
+// a and b have most of the ordering group and of one stripe, and miss a restore. The second time, they have run by the same backup.
+func TestAStripedShardIsRestoredWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	f, saved := newFleet(t), filepath.Join(t.TempDir(), "backup")
+	all, missed, early := []string{"a", "b", "c", "d", "e"}, []string{"a", "b"}, []string{"c", "d", "e"}
+	f.edit(small, "shards: [{name: default, machines: [c, d, e]}, {name: pods, stripes: 2}]\n")
+	f.edit("\nmachines:\n", "\nplacement: {pods-1: a, pods-2: b, pods-3: c, pods-s0-1: a, pods-s0-2: b, pods-s0-3: d, pods-s1-1: c, pods-s1-2: d, pods-s1-3: e}\nmachines:\n"+machine("d")+machine("e"))
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range all {
+		f.start(name, "--init")
+	}
+	eachKey := func(do func(*testing.T, *clientv3.Client, string, string), value string) {
+		client := f.Dial(nil, f.waitReady().Endpoints...)
+		for i := range 10 {
+			do(t, client, fmt.Sprint("/registry/pods/shop/", i), value)
+		}
+	}
+	eachKey(put, "saved")
+	f.change("backup", saved)
+	for range 2 {
+		eachKey(put, "later")
+		f.stopEach(missed)
+		f.wipe(early...)
+		for _, name := range early {
+			f.start(name, "--restore", saved)
+		}
+		f.startEach(missed)
+		f.expectNeverStarts(f.file().Replica("pods-s1-1").AdminAddress)
+		out, _ := f.Run("status", "--config", f.ConfigFile)
+		expectWords(t, out, "restore them too")
+
+		f.wipe(missed...)
+		f.start("a", "--restore", saved)
+		f.waitUntil("the restore to be whole", func() bool { return listening(f.file().Replica("pods-s1-1").AdminAddress) })
+		f.start("b", "--restore", saved)
+		eachKey(expect, "saved")
+	}
+}
+
+func TestABackupFromAChangeOfStripesRestoresIntoANewFile(t *testing.T) {
+	t.Parallel()
+	f, saved := foundStriped(t, 1), filepath.Join(t.TempDir(), "backup")
+	release := f.holdSwitch(f.Dial(nil, f.waitReady().Endpoints...), 2)
+	f.wantStripes(1)
+	f.change("apply")
+	release()
+	f.change("backup", saved)
+
+	f = newFleet(t)
+	f.edit(small, "shards: [{name: default, stripes: 1}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--restore", saved)
+	}
+	f.waitReady()
+	f.wantStripes(3)
+	applying := f.Spawn(f.Executable, "apply", "--config", f.ConfigFile)
+	f.waitUntil("the stripes to change", func() bool { return harness.Shard(f.statusOn("a"), "default").Stripes == 3 })
+	check(t, applying.Wait())
+	f.wantStripes(2) // whose edition goes by a generation that has jumped
+	f.change("apply")
+	f.expectStripes(2)
 }

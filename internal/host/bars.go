@@ -10,13 +10,14 @@ import (
 
 // bars are what keeps a machine from running all that its file gives it. Each string says why, or is empty.
 type bars struct {
-	taken      *catalog.State // the revision that the machine runs
-	misplaced  string         // that has no such machine at this address
-	outside    string         // it has joined no catalog
-	leftBehind string         // a later lineage lists it
-	trouble    string         // it cannot take a later revision
-	briefed    bool           // see briefing.go
-	unproven   []string       // see lone.go
+	taken       *catalog.State // the revision that the machine runs
+	misplaced   string         // that has no such machine at this address
+	outside     string         // it has joined no catalog
+	leftBehind  string         // a later lineage lists it
+	trouble     string         // it cannot take a later revision
+	briefed     bool           // see briefing.go
+	unproven    []string       // see lone.go
+	restoration restoration    // see together.go
 }
 
 func isReplica(m topology.Process) bool { return m.Kind == topology.ReplicaKind }
@@ -34,6 +35,8 @@ func (l *Local) barred(m topology.Process) string {
 		return "its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + m.Machine.Name + "`"
 	case isReplica(m) && slices.Contains(l.taken.Renumbered, m.Machine.Name):
 		return "it has a new address, which a peer's machine has yet to learn: bring that back, or start a machine with an empty directory under its name"
+	case isReplica(m) && slices.Contains(l.restoration.Waiting, m.Shard.Served().Name):
+		return awaitsStripes
 	case isReplica(m):
 		return ""
 	case l.leftBehind != "":

@@ -34,6 +34,7 @@ type MachineOptions struct {
 	Argv        []string // if set, the command with which this process may run a new Executable in its own place
 	RouterFlags []string // more for each router's command
 	Removed     []string // with Layout, the machines that the backup's cluster had dropped
+	Backup      uint64   // with Layout, what tells the backup from others
 }
 
 // StartMachine starts the processes that the cluster file places on a machine.
@@ -149,6 +150,9 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		l.Unbidden = rand.Uint64() | 1
 	}
 	if err := l.prepare(before, o.Found, o.Layout != ""); err != nil {
+		return err
+	}
+	if err := l.openRestoration(o); err != nil {
 		return err
 	}
 	if founds {

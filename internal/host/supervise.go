@@ -122,6 +122,7 @@ func (l *Local) supervise() error {
 	l.tasks.Go(func() { l.keepTidy(ctx) })
 	if !l.whole {
 		l.tasks.Go(func() { l.keepAsking(ctx, sittingOut) })
+		l.tasks.Go(func() { l.awaitFellows(ctx) })
 		l.tasks.Go(func() { l.keepVouching(ctx) })
 		l.tasks.Go(func() { l.takeVitals(ctx) })
 	} else if l.config != "" {

@@ -82,7 +82,8 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 	next.Departing, next.Removed = departing, absentFrom(first, next.Removed)
 	followMachines(next, from, first)
 	followOperator(&next.Healing, from, first)
-	return next, setFile(next, first.WithGeneration(from.Generation+1))
+	// A restore may take the generation back. Its epoch is past any that the old cluster reached, so that cluster's files cannot pass for current.
+	return next, setFile(next, first.WithGeneration(max(from.Generation+1, int(next.Lineage.Epoch))))
 }
 
 // firstStep returns target with the members that the groups have now, and the machines that those need.

@@ -66,7 +66,9 @@ func (f *follower) begin(ctx context.Context, locked bool) error {
 	}
 	names, err := f.Storage.ListIn(ctx, "", "")
 	if err == nil && !locked {
-		f.turn, err = takeTurn(ctx, f.Storage, names)
+		if f.turn, err = takeTurn(ctx, f.Storage, names); errors.Is(err, errUnmarked) { // the bucket may be full
+			err = errors.Join(err, f.prune(ctx))
+		}
 	}
 	if err != nil {
 		return err
@@ -79,7 +81,7 @@ func (f *follower) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	trouble := complaint{log: f.Log, what: "follow the cluster"}
-	prune := sync.OnceFunc(func() { f.running.Go(func() { f.pruneLoop(ctx) }) })
+	startPruning := sync.OnceFunc(func() { f.running.Go(func() { f.pruneLoop(ctx) }) }) // after the shards' followers, which it tells of losses
 	for noted := (time.Time{}); ; {
 		err := f.updateView(ctx)
 		if errors.Is(err, errOtherCluster) {
@@ -87,12 +89,11 @@ func (f *follower) run(ctx context.Context) error {
 		}
 		trouble.note(ctx, err)
 		if v := f.view.Load(); v != nil {
-			current := f.followShards(ctx, v)
-			if prune(); current && time.Since(noted) > noteEvery && v.client.NoteBackup(ctx) {
+			if f.followShards(ctx, v) && time.Since(noted) > noteEvery && v.client.NoteBackup(ctx) {
 				noted = time.Now()
 			}
 		}
-		if !pause.For(ctx, settingEvery) {
+		if startPruning(); !pause.For(ctx, settingEvery) {
 			return nil
 		}
 		if _, err := readLabel(ctx, f.Storage); errors.Is(err, fs.ErrNotExist) {

@@ -15,16 +15,20 @@ import (
 func (f *follower) pruneLoop(ctx context.Context) {
 	trouble := complaint{log: f.Log, what: "delete old files"}
 	for wait := time.Duration(0); pause.For(ctx, wait); wait = min(max(f.Keep/8, time.Second), time.Hour) {
-		began := time.Now()
-		names, err := f.Storage.List(ctx)
-		if err == nil {
-			slices.Sort(names)
-			c := contentsOf(names)
-			f.noticeLosses(ctx, c, names, began)
-			err = c.prune(ctx, f.Storage, names, stampOf(began.Add(-f.Keep)))
-		}
-		trouble.note(ctx, err)
+		trouble.note(ctx, f.prune(ctx))
 	}
+}
+
+func (f *follower) prune(ctx context.Context) error {
+	began := time.Now()
+	names, err := f.Storage.List(ctx)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	c := contentsOf(names)
+	f.noticeLosses(ctx, c, names, began)
+	return c.prune(ctx, f.Storage, names, stampOf(began.Add(-f.Keep)))
 }
 
 // noticeLosses has a new copy taken of each shard whose latest segment has lost a file that it needs.

@@ -31,7 +31,10 @@ const (
 	growsWithin = 5 * segmentEvery / 2
 )
 
-var errSucceeded = errors.New("another `keyspace backup --follow` has taken the archive over")
+var (
+	errSucceeded = errors.New("another `keyspace backup --follow` has taken the archive over")
+	errUnmarked  = errors.New("cannot write to the archive")
+)
 
 // takeTurn takes the names at the archive's top.
 func takeTurn(ctx context.Context, s Storage, names []string) (*turn, error) {
@@ -43,7 +46,7 @@ func takeTurn(ctx context.Context, s Storage, names []string) (*turn, error) {
 	}
 	t := &turn{storage: s, mark: max(stampNow(), stampIn(last)+1).inName() + "_" + rand.Text() + turnSuffix}
 	if err := s.Save(ctx, t.mark, backup.Writing(nil)); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnmarked, err)
 	}
 	pause.For(ctx, segmentEvery) // for the mark of one that began at the same time
 	if err := t.check(ctx); err != nil {

@@ -30,7 +30,7 @@ func (v *view) follows(name string) bool {
 	return shard != nil && !v.LeftOut.coversAll(v.client.Cluster.Ownership(shard))
 }
 
-// resumeView takes up the archive's latest setting, if it can be read. It saves that again, with this follower's choice of keys.
+// resumeView takes up the archive's latest setting, if it can be read.
 func (f *follower) resumeView(ctx context.Context, found contents) error {
 	if len(found.settings) == 0 {
 		return nil
@@ -48,7 +48,8 @@ func (f *follower) resumeView(ctx context.Context, found contents) error {
 		f.Log.Warn("the cluster is found only by this command's flags", "why", err)
 		return nil
 	}
-	return f.takeView(ctx, own, last.Setting)
+	f.view.Store(&view{own, last, f.lastSetting})
+	return nil
 }
 
 // updateView finds the cluster anew, and saves its setting if that has changed. In the middle of a split, the last one stands.
@@ -77,7 +78,7 @@ func (f *follower) updateView(ctx context.Context) error {
 	case client == nil:
 		return errors.Join(unusable, err)
 	case old != nil && !latest.Leads && client.Cluster.Generation <= old.client.Cluster.Generation:
-		return unusable
+		return errors.Join(unusable, f.takeView(ctx, old.client, old.Setting)) // an earlier follower may have left out other keys
 	case slices.ContainsFunc(client.Cluster.Shards, func(s *topology.Shard) bool { return s.Split == topology.Copying }):
 		return errors.New("a shard is being split off")
 	}

@@ -15,6 +15,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -59,6 +60,16 @@ type Shard struct {
 
 // File returns the name of the shard's file.
 func (s Shard) File() string { return filepath.Base(s.Name) + ".state" }
+
+// Identity returns a number that only backups of the same moment share with the one in dir.
+func Identity(dir string) uint64 {
+	manifest, _ := readManifest(dir) // Founder reports a failure
+	hash := fnv.New64a()
+	for _, shard := range manifest.Shards {
+		_, _ = fmt.Fprintln(hash, shard.Name, shard.Revision, shard.Keys)
+	}
+	return hash.Sum64()
+}
 
 func readManifest(dir string) (Manifest, error) {
 	var m Manifest

@@ -164,6 +164,9 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		if parts == nil && (left != nil || len(merged) > 0 && group == cluster.Default()) { // the default shard knows who has parts of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
+		if saved := manifest.Shards[max(manifest.find(group.Name), 0):][:1]; parts == nil && saved[0].hasLaterEdition(dir, cluster) {
+			parts = saved
+		}
 		ended := manifest.EndedLeases
 		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, left, group, w) }
 		if parts == nil {

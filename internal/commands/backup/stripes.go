@@ -45,6 +45,20 @@ func (m Manifest) parts(shard *topology.Shard) (parts []Shard) {
 	return parts
 }
 
+// hasLaterEdition reports whether a shard without stripes has used up a number that the cluster's first change of stripes may take.
+// Those numbers go by the generation, so only a file that is behind the backup's has the shard loaded to see.
+func (s Shard) hasLaterEdition(dir string, cluster *topology.Cluster) bool {
+	if saved, err := topology.LoadSaved(Layout(dir)); err != nil || saved.Generation <= cluster.Generation {
+		return false
+	}
+	store, err := s.Load(dir, openFile)
+	if err != nil {
+		return false // copying it reports the failure
+	}
+	defer store.Close()
+	return store.HasPlannedStripes()
+}
+
 func (s Shard) isOrder() bool  { return strings.HasPrefix(s.Owns, orderOwns) }
 func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
 

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -49,7 +50,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 			groups, err = TakeGroups(ctx, client, client.Cluster.Shard(shard.Name), draft.save)
 			return err
 		})
-		if err != nil && ctx.Err() != nil {
+		if err != nil && ctx.Err() != nil || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) { // it stays unfinished, so it can be repeated
 			return fmt.Errorf("back up %s: %w", shard.Name, err)
 		} else if err != nil {
 			manifest.leaveOut(shard, err)

@@ -83,6 +83,9 @@ func (b *Rebuild) Snapshot() *Snapshot {
 	return b.store.Snapshot()
 }
 
+// HasPlannedStripes reports whether a change of stripes has used up an edition's number. A Rebuild forgets that.
+func (s *Store) HasPlannedStripes() bool { return s.ordering.planned.Number > 0 }
+
 // Covers reports whether the snapshot can be read at a revision.
 func (p *Snapshot) Covers(revision int64) bool {
 	return p.heldFrom <= revision && revision <= p.revision
