@@ -37,11 +37,12 @@ func (l *Local) checkEnded(ctx context.Context, j joiner, successor catalog.Line
 			}
 			return nil
 		}
-		if 2*l.countStopped(ctx, j.site.cluster, stores, all) <= len(stores) {
+		switch {
+		case 2*l.countStopped(ctx, j.site.cluster, stores, all) <= len(stores):
 			return errStillAlive
-		} else if time.Since(began) > stoppedFor {
+		case time.Since(began) > stoppedFor:
 			return nil
-		} else if !pause.For(ctx, askTimeout) {
+		case !pause.For(ctx, askTimeout):
 			return ctx.Err()
 		}
 	}

@@ -55,7 +55,7 @@ func Follow(ctx context.Context, o Options) error {
 		err = f.run(ctx)
 	}
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // it was asked to stop
+		return nil // it was asked to stop
 	}
 	return err
 }

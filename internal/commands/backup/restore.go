@@ -107,6 +107,26 @@ func (s Shard) readBy(open Opener, dir string, use func(*s2.Reader) error) error
 // clockSlack is how far a machine's clock may be behind the one that took the backup.
 const clockSlack = time.Minute
 
+func (m Manifest) checkClock(dir string, now time.Time) error {
+	if m.Taken.Sub(now) <= clockSlack {
+		return nil
+	}
+	return fmt.Errorf("it is %s here, and the backup was taken at %s, so the restore could issue old revisions again: set the clock, or if it is right, correct `taken` in %s",
+		now.UTC().Format(time.RFC3339), m.Taken.Format(time.RFC3339), filepath.Join(dir, manifestFile))
+}
+
+// beginRestore returns the restore's first epoch, and leaves a mark of it.
+func (m Manifest) beginRestore(dir string, progress io.Writer) (uint64, error) {
+	first, err := m.firstEpoch(dir, time.Now())
+	if err != nil {
+		return 0, err
+	}
+	if err := m.leaveMark(dir, first); err != nil {
+		_, _ = fmt.Fprintf(progress, "the backup takes no note of this restore, so see that the clocks are right before the next: %v\n", err)
+	}
+	return first, nil
+}
+
 // Founder returns a function that founds a replica from the backup in dir. Before
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
@@ -133,12 +153,8 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(manifest.acceptGaps(dir, empty), checkProtection(dir, cluster)); err != nil {
+		if err := cmp.Or(manifest.acceptGaps(dir, empty), checkProtection(dir, cluster), manifest.checkClock(dir, time.Now())); err != nil {
 			return err
-		}
-		if now := time.Now(); manifest.Taken.Sub(now) > clockSlack {
-			return fmt.Errorf("it is %s here, and the backup was taken at %s, so the restore could issue old revisions again: set the clock, or if it is right, correct `taken` in %s",
-				now.UTC().Format(time.RFC3339), manifest.Taken.Format(time.RFC3339), filepath.Join(dir, manifestFile))
 		}
 		merged := manifest.mergePartitions(cluster)
 		group := cluster.Replica(id).Shard
@@ -152,11 +168,8 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
 		if first == 0 {
-			if first, err = manifest.firstEpoch(dir, time.Now()); err != nil {
+			if first, err = manifest.beginRestore(dir, progress); err != nil {
 				return err
-			}
-			if err := manifest.leaveMark(dir, first); err != nil {
-				_, _ = fmt.Fprintf(progress, "the backup takes no note of this restore, so see that the clocks are right before the next: %v\n", err)
 			}
 		}
 		began := time.Now()
