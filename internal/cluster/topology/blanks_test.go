@@ -31,16 +31,27 @@ func TestABlankLiftsNoDenial(t *testing.T) {
 	}
 }
 
-func TestARuleWrittenAsAPatternIsRefusedUnlessItWasSaved(t *testing.T) {
+func TestAMisspeltRuleIsRefusedUnlessItWasSaved(t *testing.T) {
 	for rule, refused := range map[string]bool{
-		"{prefix: /registry/secrets/*, deny: true}": true,
-		"{prefix: /registry/*/shop/, level: high}":  true,
-		"{identity: ci-*, deny: true}":              true,
-		"{identity: '*.example.com', deny: true}":   true,
-		"{identity: '*.example.com'}":               false,
+		"{prefix: /registry/secrets/*, deny: true}":                         true,
+		"{prefix: /registry/*/shop/, level: high}":                          true,
+		"{prefix: '/registry/secrets/, /registry/configmaps/', deny: true}": true,
+		"{prefix: “/registry/secrets/”, deny: true}":                        true,
+		"{prefix: /registry/secrets/\u00a0, deny: true}":                    true,
+		`{prefix: "/registry/secrets/\n", deny: true}`:                      true,
+		"{prefix: registry/secrets/, deny: true}":                           true,
+		"{prefix: /registry//secrets/, deny: true}":                         true,
+		"{prefix: $ROOT/secrets/, deny: true}":                              true,
+		"{prefix: /registry/secrets/ deny:true}":                            true,
+		"{identity: CN=ci, deny: true}":                                     true,
+		"{identity: 'ci, dashboard', deny: true}":                           true,
+		"{identity: Pat O'Neill, prefix: locks/é, deny: true}":              false,
+		"{identity: ci-*, deny: true}":                                      true,
+		"{identity: '*.example.com', deny: true}":                           true,
+		"{identity: '*.example.com'}":                                       false,
 	} {
 		text := []byte("tls: {dir: certs}\nadmission: {rules: [" + rule + "]}")
-		if _, err := Parse(text); refused != (err != nil) || refused && !strings.Contains(err.Error(), "line 2: a rule takes no patterns") {
+		if _, err := Parse(text); refused != (err != nil) || refused && !strings.Contains(err.Error(), "that you mean") {
 			t.Errorf("%s gave %v", rule, err)
 		}
 		if _, err := ParseSaved(text); err != nil {

@@ -176,7 +176,7 @@ func decode(text []byte, by author) (*source, error) {
 		err = cmp.Or(errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder)), checkEntries(&s.root))
 	}
 	if err == nil && by == byHand {
-		err = cmp.Or(s.checkBlanks(), s.checkStars())
+		err = cmp.Or(s.checkBlanks(), s.checkSpelling())
 	}
 	if err != nil {
 		message := unknownSetting.ReplaceAllStringFunc(err.Error(), listKnownSettings)
@@ -225,24 +225,6 @@ func (s *source) checkBlanks() error {
 			if list, isList := rule[field].([]any); rule[field] == nil || rule[field] == "" || isList && len(list) == 0 {
 				return s.errorf(rules.to(i, field), "`%s` is blank: give it a value, or leave it out", field)
 			}
-		}
-	}
-	return nil
-}
-
-// checkStars refuses a rule that is written as a pattern, and so would match nothing. A certificate's name may
-// itself be *.example.com, so that passes where a mistake opens no door.
-func (s *source) checkStars() error {
-	for i, rule := range s.Admission.Rules {
-		at, name := path{"admission", "rules", i}, rule.Identity
-		if !rule.Deny {
-			name = strings.TrimPrefix(name, "*.")
-		}
-		if strings.Contains(rule.Prefix, "*") {
-			return s.errorf(at.to("prefix"), "a rule takes no patterns, so the * in %q would match only itself: give what the keys begin with", rule.Prefix)
-		}
-		if strings.ContainsAny(name, "*?") {
-			return s.errorf(at.to("identity"), "a rule takes no patterns, so %q would match only that very name: give each name a rule, or leave `identity` out", rule.Identity)
 		}
 	}
 	return nil
