@@ -86,11 +86,13 @@ func TestARouterThatMissedASplitCatchesUpThoughItsMachineReturnsDuringACommand(t
 	expect(t, f.Dial(nil, endpoint), sales+"a", "before")
 }
 
+const twoLanes = "[{name: main, unified: true, routers: 1, machines: [edge]}, {name: own, shards: [default], routers: 1, machines: [edge]}]"
+
 func TestARevokeReachesAShardThatHasGotStripesAndThatItsRouterDoesNotServe(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	f.edit(small, "shards: [{name: events, stripes: 1}]\n")
-	unified := f.Dial(nil, f.foundWithEdge("[{name: main, unified: true, routers: 1, machines: [edge]}, {name: own, shards: [default], routers: 1, machines: [edge]}]").Endpoints...)
+	unified := f.Dial(nil, f.foundWithEdge(twoLanes).Endpoints...)
 	own := f.Dial(nil, f.file().Router("own-a").Ports[0].Address)
 	f.edit("stripes: 1", "stripes: 2")
 	f.change("apply")
@@ -111,4 +113,26 @@ func TestARevokeReachesAShardThatHasGotStripesAndThatItsRouterDoesNotServe(t *te
 	if got, err := unified.Get(patient(t), key); err != nil || got.Count > 0 {
 		t.Errorf("after the Revoke, a get gave %v, %v", got, err)
 	}
+}
+
+func TestALaneListsALeasesKeysAfterASplitOfAShardThatItDoesNotServe(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(small, "shards: [{name: events, stripes: 1}]\nadmission: {rules: [{prefix: /kept/, verbs: [delete], deny: true}]}\n")
+	unified := f.Dial(nil, f.foundWithEdge(twoLanes).Endpoints...)
+	for _, split := range [][]string{{sales, "sales"}, {"/registry/events/shop/", "shop"}} {
+		run(t, f.Cluster, "split", split[0], split[1], "--no-kubernetes", "--dir", filepath.Join(f.Dir, "a"))
+	}
+	own := f.Dial(nil, f.file().Router("own-a").Ports[0].Address)
+	lease, err := own.Grant(patient(t), 600)
+	check(t, err)
+	for _, key := range []string{sales + "a", "/registry/events/shop/a"} {
+		_, err := unified.Put(patient(t), key, "", clientv3.WithLease(lease.ID))
+		check(t, err)
+	}
+	if got, err := own.TimeToLive(patient(t), lease.ID, clientv3.WithAttachedKeys()); err != nil || len(got.Keys) != 1 {
+		t.Errorf("listing the keys of the port's shards gave %v, %v", got, err)
+	}
+	_, err = own.Revoke(patient(t), lease.ID)
+	check(t, err)
 }

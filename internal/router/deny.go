@@ -25,8 +25,13 @@ func (r *router) restricts(identity string, verb access.Verb) bool {
 }
 
 // restrictsIn reports whether any key of a shard is denied to a client.
-func (r *router) restrictsIn(s *topology.Shard, identity string, verb access.Verb) bool {
-	return slices.ContainsFunc(r.cluster.Split([]byte{0}, []byte{0}), func(piece topology.Piece) bool {
+func (r *router) restrictsIn(name, identity string, verb access.Verb) bool {
+	latest := r.cluster.Latest()
+	s := latest.Shard(name)
+	if s != nil && s.Split == topology.Copying { // it may have its keys by now
+		s = s.From
+	}
+	return s == nil || slices.ContainsFunc(latest.Split([]byte{0}, []byte{0}), func(piece topology.Piece) bool {
 		if len(piece.End) == 0 {
 			piece.End = []byte{0}
 		}

@@ -34,8 +34,10 @@ func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity stri
 	}
 	lease, err := p.readWholeLease(ctx, t, id)
 	hidesKeys := func(part shardapi.LeasePart) bool {
-		holder := p.cluster.Shard(part.Shard)
-		return holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb)
+		if p.wouldServe(part.Shard) {
+			return p.cluster.Shard(part.Shard) == nil
+		}
+		return p.restrictsIn(part.Shard, identity, verb)
 	}
 	if f := lease.facts; err == nil &&
 		(isAnothers(f) || slices.ContainsFunc(f.Parts, hidesKeys) || p.deniesAny(identity, verb, lease.Keys)) {

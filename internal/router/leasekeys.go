@@ -125,7 +125,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (gat
 	keys := map[string][][]byte{}
 	for _, part := range lease.facts.Parts {
 		switch holder := p.cluster.Shard(part.Shard); {
-		case !p.reachesOthers || holder != nil && !p.serves(holder):
+		case !p.reachesOthers || !p.wouldServe(part.Shard):
 		case holder == nil:
 			return lease, outcome{code: shardapi.WrongKey}
 		case cutover != nil && holder.Split == topology.Copying:

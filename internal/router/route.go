@@ -132,3 +132,11 @@ func nameShards(shards []*topology.Shard) string {
 	}
 	return "shards " + strings.Join(names, ", ")
 }
+
+// wouldServe is serves for a shard that the router's own file may lack, since a split of one that it does not serve restarts no router.
+// A shard that the latest file lacks too may be any.
+func (p *port) wouldServe(name string) bool {
+	latest := p.cluster.Latest()
+	s := latest.Shard(name)
+	return s == nil || p.unified || topology.Port{Shard: latest.Shard(p.home.Name)}.Serves(s)
+}
