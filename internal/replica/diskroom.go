@@ -102,12 +102,14 @@ type diskGauge struct {
 	saving    atomic.Bool  // a snapshot is being saved, and the last did not fail
 	hopefulAt atomic.Int64 // when one was last saved, or the disk needed none
 	full      atomic.Bool  // as of the last refresh
+	mostBytes atomic.Int64 // likewise: how large the files may grow before a snapshot must make room
 	failed    bool         // the last snapshot; freeBy alone uses this
 }
 
 func newDiskGauge(o *opening) *diskGauge {
 	g := &diskGauge{opening: o}
 	g.hopefulAt.Store(int64(o.now()))
+	g.refresh()
 	return g
 }
 
@@ -140,11 +142,21 @@ func roomWith(free int64, stats state.Stats, sizes wal.Sizes, keepsHistory bool)
 
 // refresh measures the room, and remembers what that says of the disk.
 func (g *diskGauge) refresh() diskRoom {
-	room, _ := g.measure()
+	room, kept := g.measure()
+	most := max(g.log.Sizes().Total+room.open-room.snapshot, worthShrinking(kept)+spareLogBytes)
+	if room.stuck {
+		most = math.MaxInt64
+	}
+	g.mostBytes.Store(most)
 	if g.full.Store(room.full()); !room.exhausted() {
 		g.hopefulAt.Store(int64(g.now()))
 	}
 	return room
+}
+
+// awaitsSnapshot reports whether the files have used up their room, and waiting would bring more. It does not ask the disk.
+func (g *diskGauge) awaitsSnapshot() bool {
+	return g.log.Sizes().Total > g.mostBytes.Load()
 }
 
 // freeBy runs save, and notes how it goes.
@@ -159,11 +171,11 @@ func (g *diskGauge) freeBy(save func() error) error {
 }
 
 // shareDiskRoom tells the other replicas if this one's disk is short of room, and reports whether any replica's is.
-// An unhealthy replica says nothing: it cannot free space, and must not hold the others back.
+// An unhealthy replica says nothing, unless it only has a gap: it cannot free space, and must not hold the others back.
 func (c *core) shareDiskRoom() (short bool) {
 	room := c.gauge.refresh()
 	c.mu.Lock()
-	if c.role.healthy && !room.ample() {
+	if (c.role.healthy || c.hasGap()) && !room.ample() {
 		c.account.disks.note(c.self.RaftID, room, c.now())
 		for _, p := range c.peers {
 			if p.conn != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,10 @@ import (
 // mendTries may fail, as when files are still being removed.
 const mendTries = 3
 
-// replayed reports whether the state has all that the log knew to be committed when it was opened.
+// replayed reports whether the state has all that the log knew to be committed when it was opened, as far as any gap.
 func (s *saver) replayed() (done bool) {
-	s.drive(func(n *consensus.Node) { done = n.Status().Applied.Index >= s.replayTo })
+	to := min(s.replayTo, cmp.Or(s.log.Gap().After, s.replayTo))
+	s.drive(func(n *consensus.Node) { done = n.Status().Applied.Index >= to })
 	return done
 }
 
@@ -64,7 +66,7 @@ func (s *saver) replaceFiles(take func(*state.Store) *state.Snapshot, write snap
 		return err
 	}
 	// A lost segment has entries after the snapshot, and without a quorum no later one will cover them.
-	if err := s.log.Rewrite(); err != nil {
+	if err := s.log.Rewrite(math.MaxInt64); err != nil {
 		return err
 	}
 	return s.log.Truncate(math.MaxUint64)

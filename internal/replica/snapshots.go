@@ -109,8 +109,12 @@ func (s *saver) loop(wanted func() bool) {
 		worthSaving := func() bool {
 			return s.snapshotDue() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))
 		}
-		if s.readable.Load() && s.now() >= retryAt && (awaited || wanted() || worthSaving() && !s.isCatchingUp(sizes)) {
-			if err := s.gauge.freeBy(s.saveSnapshot); err != nil && s.ctx.Err() == nil {
+		save, due := s.shrink, s.gapCrowdsDisk()
+		if s.readable.Load() {
+			save, due = s.saveSnapshot, awaited || wanted() || worthSaving() && !s.isCatchingUp(sizes)
+		}
+		if due && s.now() >= retryAt {
+			if err := s.gauge.freeBy(save); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 				retryAt = s.now() + snapshotRetryAfter
 			}
@@ -173,12 +177,17 @@ func (s *saver) snapshotDue() bool {
 	if !s.self.Shard.Class.Policy().Floods && sizes.SinceSnapshot > max(s.stagger(longLogBytes), sizes.Snapshot) {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
-	if room, kept := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+kept+kept/4 &&
+	if room, kept := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > worthShrinking(kept) &&
 		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > 2*allowance) {
 		return true
 	}
 	return sizes.Snapshot+sizes.SinceSnapshot > allowance &&
 		(sizes.SinceSnapshot > sizes.Snapshot/2 || sizes.Snapshot > 2*allowance)
+}
+
+// worthShrinking is the size from which a tight disk's files should give way to a snapshot of so many bytes.
+func worthShrinking(snapshotBytes int64) int64 {
+	return spareLogBytes + snapshotBytes + snapshotBytes/4
 }
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
@@ -267,8 +276,7 @@ func (w cancelableWriter) Write(p []byte) (int, error) {
 func (s *saver) shrinkLoop() {
 	for wait := reopenEvery; s.await(time.After(wait)); {
 		if s.replayed() && s.snapshotDue() {
-			// With no new entries, no compaction's grace would end.
-			if err := s.replaceFiles((*state.Store).CompactedSnapshot, s.log.SaveSnapshotToFree); err != nil && s.ctx.Err() == nil {
+			if err := s.shrink(); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 			}
 			wait = snapshotRetryAfter

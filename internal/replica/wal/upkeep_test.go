@@ -85,3 +85,25 @@ func TestALogOnAFullDiskGivesWayToASnapshotThatFits(t *testing.T) {
 		t.Error("a snapshot took the last eighth of the free space")
 	}
 }
+
+func TestALogWithAGapIsFreedOnAFullDisk(t *testing.T) {
+	const head, through, entryBytes = 10, 30, 100 << 10
+	m, l := busyMachine(t)
+	must(t, l.Leap(head, through, 3))
+	for filled := uint64(head + 1); filled < through; filled++ {
+		appendEntries(t, l, 3, 1501)
+		must(t, l.Fill(entriesMessage(filled, 3, entryBytes).GetEntries()))
+	}
+	want := readEntries(t, l)
+	must(t, l.Close())
+	l, err := Open(Options{FS: disk.Leaving(crampedFS{m.disk}, testDir, 1<<20, 1<<20), Dir: testDir, Identity: testID})
+	must(t, err)
+	must(t, l.SaveSnapshotToFree(metaAt(through-1, 3), stateAt(through-1)))
+	must(t, l.Rewrite(entryBytes))
+	must(t, l.Truncate(through))
+	m.reboot()
+	l = m.open(t)
+	if got := readEntries(t, l); len(got) != len(want) || l.Sizes().Total > entryBytes || l.Gap().After != through-1 {
+		t.Errorf("it has %d of %d entries after %+v, in %+v", len(got), len(want), l.Gap(), l.Sizes())
+	}
+}
