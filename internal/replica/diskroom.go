@@ -109,7 +109,6 @@ type diskGauge struct {
 func newDiskGauge(o *opening) *diskGauge {
 	g := &diskGauge{opening: o}
 	g.hopefulAt.Store(int64(o.now()))
-	g.refresh()
 	return g
 }
 
