@@ -148,3 +148,21 @@ func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
 		expectEnded(t, inMain, id)
 	}
 }
+
+// kube-apiserver takes some overrides in silence, and keeps those resources in the main etcd.
+func TestAnImportLeavesNoResourceInTheMainEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	other := cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/services/endpoints/shop/a", "x"))(t)
+	importing := []string{"import", "--cut-over", "--from", startControlPlane(t, cluster, map[string]string{"jobs/shop/a": "x", "services/specs/shop/a": "x"})}
+	honoured, exact := "--etcd-servers-overrides=/endpoints#"+other, "--override=/registry/services/endpoints/="+other
+	refuse(t, cluster, `"/registry/jobs/shop/a"`, append(importing, honoured+",batch.volcano.sh/jobs#"+other, exact, "--override=/registry/jobs/="+other)...)
+	refuse(t, cluster, `"/registry/services/specs/shop/a"`, append(importing, honoured, "--override=/registry/services/="+other)...)
+	succeed(t, cluster, append(importing, honoured, exact)...)
+	for _, key := range []string{"jobs", "services/specs", "services/endpoints"} {
+		if must(cluster.Client("").Get(t.Context(), "/registry/"+key+"/shop/a"))(t).Count != 1 {
+			t.Errorf("%s were left behind", key)
+		}
+	}
+}

@@ -240,7 +240,8 @@ func joinKeys(kvs []etcdwire.KeyValue, end []byte) (page shardapi.MirrorPage) {
 	return page
 }
 
-// joinChanges keeps the order of a transaction's changes. A revision that several stripes share deletes keys in their order.
+// joinChanges keeps the order of a transaction's changes. A revision that several stripes share goes in the order of its keys.
+// It is a range delete, or a transaction from before the shard had stripes, which may change one key twice.
 func joinChanges(lists [][]etcdwire.KeyValue, through int64, revisionBytes int) (page shardapi.MirrorPage) {
 	type change struct {
 		*etcdwire.KeyValue
@@ -259,7 +260,7 @@ func joinChanges(lists [][]etcdwire.KeyValue, through int64, revisionBytes int) 
 			n++
 		}
 		if all[0].source != all[n-1].source {
-			slices.SortFunc(all[:n], func(a, b change) int { return bytes.Compare(a.Key, b.Key) })
+			slices.SortStableFunc(all[:n], func(a, b change) int { return bytes.Compare(a.Key, b.Key) })
 		}
 		for _, c := range all[:n] {
 			page.KVs = c.Append(page.KVs, 2)
