@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -23,8 +24,9 @@ func processCommand(kind topology.Kind, run func(context.Context, host.Process) 
 		Args:   cobra.NoArgs,
 		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			var first sync.Once // a router may begin again
 			return host.RunProcess(cmd.Context(), dir, kind, id, func(ctx context.Context, p host.Process) error {
-				etcdwire.SetEtcdPrefix(p.Cluster.EtcdPrefix)
+				first.Do(func() { etcdwire.SetEtcdPrefix(p.Cluster.EtcdPrefix) })
 				return run(ctx, p)
 			})
 		},

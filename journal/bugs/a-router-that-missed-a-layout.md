@@ -28,5 +28,6 @@ A router that is turned away asks other machines for the catalog, and begins aga
 | Let the router exit | Without a supervisor nothing starts it |
 
 **Tests.** `TestOnlyARouterThatKnowsOfASplitIsServedBehindItsFence`, `TestARouterThatSleptThroughTheFirstStripesCatchesUpAlone` and `TestARouterThatMissedASplitCatchesUpThoughItsMachineReturnsDuringACommand`.
+The test that failed now and then passed 15 of 15 runs afterwards. A build with the race detector showed that the first version set a global again as the router began anew.
 
 **Cost.** A connection's first frame has one more field at its end, which 22ef8551 passes over. A router of that release is judged as before. A router that has missed a split loses the whole old shard from the fence on, until it has begun again. Speed was not measured.
