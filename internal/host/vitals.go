@@ -39,7 +39,10 @@ func (l *Local) takeVitals(ctx context.Context) {
 		v := clerk.Vitals{UsedBytes: map[string]int64{}}
 		v.Ailing = map[string]string{}
 		v.Size, _ = share.Measure(now.site.dir.path("data")) // none, if the machine does not say
-		v.FreeBytes, _ = disk.OS().Free(now.site.dir.path("data"))
+		free, err := disk.OS().Free(now.site.dir.path("data"))
+		if v.FreeBytes, v.Trouble = free, now.trouble; err != nil {
+			v.Trouble = "it cannot measure its data disk: " + err.Error()
+		}
 		for _, r := range now.site.ownReplicas() {
 			used, ailment := l.examine(ctx, r)
 			if w := now.workers[r.ID]; ailment != "" && (w == nil || time.Since(w.began) > listenAfter) {

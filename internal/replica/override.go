@@ -15,7 +15,10 @@ import (
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.
 const standDownFor = 20 * time.Second
 
-// addOverrideRoutes serves the orders by which an operator restarts a shard that is down.
+// foundByMajorityFor outlasts a round of the controller, which repeats its order for as long as that holds.
+const foundByMajorityFor = 10 * time.Second
+
+// addOverrideRoutes serves the orders by which an operator restarts a shard that is down, and the controller starts a new group.
 func (p *process) addOverrideRoutes() {
 	force := p.override((*core).forceLocked)
 	p.Admin.HandleFunc("POST /force", p.withCore(func(c *core, w http.ResponseWriter, r *http.Request) error {
@@ -33,6 +36,10 @@ func (p *process) addOverrideRoutes() {
 	}))
 	p.Admin.HandleFunc("POST /stand-down", p.verb(func(c *core, _ *http.Request) error {
 		c.drive(func(n *consensus.Node) { n.StandDown(int(standDownFor / tickEvery)) })
+		return nil
+	}))
+	p.Admin.HandleFunc("POST /found-by-majority", p.verb(func(c *core, _ *http.Request) error {
+		c.drive(func(n *consensus.Node) { n.FoundByMajority(int(foundByMajorityFor / tickEvery)) })
 		return nil
 	}))
 	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, _ *http.Request) (err error) {

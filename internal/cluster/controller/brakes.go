@@ -20,14 +20,14 @@ func (h *healer) examine() {
 	record := h.State.Healing
 	for _, m := range h.File.Machines {
 		switch name := m.Name; {
-		case h.answers(name) && len(h.Vitals[name].Ailing) == 0:
+		case h.answers(name) && len(h.Vitals[name].Ailing) == 0 && h.Vitals[name].Trouble == "":
 			h.sound[name] = true
 			h.steady[name] = h.lasted(condition{"sound", name}) >= h.wait/2<<min(record.Failures[name], mostDoublings)
 		case !h.isExpected(m):
 		case h.Refusals[name] != "" && loads(h.File)[name].replicas == 0: // its disk is full, which its routers do not need
 		case h.Contacts[name].Silence >= h.wait/2:
 			h.silent = append(h.silent, name)
-		case h.answers(name) && record.Failures[name] == 0: // or it may be healing's own second try at a bad disk
+		case h.answers(name) && len(h.Vitals[name].Ailing) > 0 && record.Failures[name] == 0: // or it may be healing's own second try at a bad disk
 			h.ailing = append(h.ailing, name)
 		}
 	}

@@ -70,6 +70,8 @@ type Decision struct {
 	Step   string // what Next does, if people care
 	Orders []Order
 	Plans  []Plan
+	// Found has the new groups whose founders are to go on without those that are silent.
+	Found []*topology.Shard
 
 	AskMachines, AskGroups []string
 	AskRouters             []*topology.Router
@@ -103,7 +105,7 @@ type round struct {
 // Decide returns what to do now.
 func Decide(w World) Decision {
 	r := &round{w, Decision{Noted: Memory{}}}
-	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate, r.restripe} {
+	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate, r.restripe, r.found} {
 		if part(); r.Next != nil {
 			return Decision{Next: r.Next, Step: r.Step, Noted: w.Memory}
 		}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const shortestWait = 5 * time.Second
 type Vitals struct {
 	// Ailing says what is wrong with each replica that does not run, or cannot use its disk.
 	Ailing map[string]string `json:"ailing,omitempty"`
+	// Trouble says why the machine can start no new process: it has lost its data disk, or cannot take the catalog's file.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // A RouterReport is what the catalog's leader and other voters have found at a router's address.
@@ -34,7 +37,7 @@ type healer struct {
 	// A failure is acted on after wait. Any second opinion on it must have held for half of that.
 	wait time.Duration
 
-	sound, steady  map[string]bool // a sound machine answers and has no ailing replica. A steady one has been so for its probation
+	sound, steady  map[string]bool // a sound machine answers, and has no trouble and no ailing replica. A steady one has been so for its probation
 	silent, ailing []string        // the machines that may be part of a wider outage
 
 	brake, ailingBrake obstacle        // to all moves, and to those of ailing replicas
@@ -65,10 +68,11 @@ func (r *round) heal() {
 	}
 	h.rebalance()
 	h.describeMoves()
+	h.describeExiles()
 }
 
 func (h *healer) healReplica(group *topology.Shard, id, machine string) {
-	contact, ailment := h.Contacts[machine], h.Vitals[machine].Ailing[id]
+	contact, ailment := h.Contacts[machine], cmp.Or(h.Vitals[machine].Ailing[id], h.Vitals[machine].Trouble)
 	if !contact.Down && ailment == "" || h.isBraked(machine, h.brake) || !contact.Down && h.isBraked(machine, h.ailingBrake) {
 		return
 	}
@@ -106,12 +110,25 @@ func (h *healer) healReplica(group *topology.Shard, id, machine string) {
 func (h *healer) healRouter(router *topology.Router) {
 	machine := router.Machine.Name
 	if !h.Contacts[machine].Down {
-		h.bringRouterHome(router)
+		if !h.leaveTrouble(router) {
+			h.bringRouterHome(router)
+		}
 	} else if !router.ForApiserver && !h.isBraked(machine, h.brake) {
 		if report, known := h.router(router); known && !report.Up && h.isDue(machine, h.lasted(condition{"lost", router.ID + " " + machine})) {
 			h.displace(router.ID, machine+" is dead")
 		}
 	}
+}
+
+// leaveTrouble moves a router that its machine cannot start.
+func (h *healer) leaveTrouble(router *topology.Router) (moved bool) {
+	machine := router.Machine.Name
+	trouble := h.Vitals[machine].Trouble
+	if trouble == "" || router.ForApiserver {
+		return false
+	}
+	report, known := h.router(router)
+	return known && !report.Up && !h.isBraked(machine, h.brake) && h.lasted(condition{"lost", router.ID + " " + machine}) >= h.wait && h.displace(router.ID, trouble)
 }
 
 // bringRouterHome gives clients back the endpoints that they know, unless they have found the new ones.
@@ -124,7 +141,7 @@ func (h *healer) bringRouterHome(router *topology.Router) {
 	home := pins.Machine(router.ID)
 	h.Diagnosis.StandIns = append(h.Diagnosis.StandIns, router.ID)
 	h.note(catalog.Idle, "%s runs on %s until %s is back: if that is gone for good, give clients the endpoints that `keyspace kube-flags` prints, and drain it", router.ID, router.Machine.Name, home)
-	if !h.answers(home) || h.isHeld(home) || h.brake.phase == catalog.Held {
+	if !h.answers(home) || h.Vitals[home].Trouble != "" || h.isHeld(home) || h.isHeld(router.Machine.Name) || h.brake.phase == catalog.Held {
 		return
 	}
 	switch report, known := h.router(router); {

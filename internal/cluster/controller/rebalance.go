@@ -39,8 +39,7 @@ func (h *healer) isWell(group *topology.Shard) bool {
 // resettle takes a displaced replica home, or out of a zone into which it had to crowd.
 func (h *healer) resettle(r *topology.Replica) {
 	home := h.File.Machine(topology.Pins(h.State.Healing.Homes[r.ID]).Machine(r.ID))
-	if _, may := h.File.ZoneGain(r.Shard, r.Machine, home); may && h.welcomes(home.Name) {
-		h.sendHome(r.ID)
+	if _, may := h.File.ZoneGain(r.Shard, r.Machine, home); may && h.welcomes(home.Name) && h.sendHome(r.ID) {
 		return
 	}
 	_ = h.relocate(r.ID, nil, func(machine string) bool { // or it stays

@@ -55,6 +55,8 @@ func (r *round) isBack(id string, last catalog.Restarting) bool {
 	report := r.Machines[machine]
 	process, replica := report.Processes[id], r.File.ReplicaOn(id, machine)
 	switch up := process.Up && process.Started >= last.Revision; {
+	case !up && r.hasFailedUnder(id, machine):
+		return true
 	case !up && report.Revision >= last.Revision && r.Age > comebackTime:
 		r.end(fmt.Sprintf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s", id, machine))
 	case !up:
@@ -70,6 +72,13 @@ func (r *round) isBack(id string, last catalog.Restarting) bool {
 		r.wait("%s is catching up", id)
 	}
 	return false
+}
+
+// hasFailedUnder reports whether the machine of a router that an Apply restarts has itself failed. That says nothing against the new settings,
+// so the operation goes on, as it would have if the machine had been away from the start.
+func (r *round) hasFailedUnder(id, machine string) bool {
+	router := r.File.Router(id)
+	return r.State.Operation.Kind == catalog.Apply && router != nil && (router.Machine.Name != machine || r.Contacts[machine].Down && r.Age > comebackTime)
 }
 
 // restartReplicas orders a wave, unless none is due. That has one replica from each of some groups of one class, and grows from one by doubling.
@@ -168,7 +177,7 @@ func (r *round) restartInLane(due []*topology.Router) {
 	for id, machine := range last {
 		if previous := r.File.Router(id); previous == nil || previous.Lane != first.Lane {
 			continue
-		} else if r.Machines[machine].Processes[id].Age < ReconnectTime {
+		} else if process := r.Machines[machine].Processes[id]; process.Up && process.Age < ReconnectTime {
 			r.wait("clients are finding %s again", id)
 			return
 		}

@@ -25,13 +25,24 @@ func (m *machine) plan(p controller.Plan) {
 			return
 		}
 		e.Planned = p.Edition
-		m.after(m.upTo(10*time.Second), func() {
-			if e.Planned == p.Edition && p.Edition.Stripes > 0 {
-				m.retired, e.Serving, e.SwitchedAt = e.Serving, p.Edition, 1
-				m.after(m.upTo(5*time.Second), func() { e.SwitchedAt = 0 })
-			}
-		})
+		m.after(m.upTo(10*time.Second), func() { m.switchTo(p) })
 	})
+}
+
+// switchTo waits until each new stripe has had a leader.
+func (w *world) switchTo(p controller.Plan) {
+	unfounded := func(stripe *topology.Shard) bool {
+		led := slices.ContainsFunc(w.machines, func(m *machine) bool { return m.reportOfGroup(stripe.Name).Leader != 0 })
+		return !led && w.groups[stripe.Name].unfounded
+	}
+	switch e := &w.editions; {
+	case e.Planned != p.Edition || p.Edition.Stripes == 0:
+	case slices.ContainsFunc(p.Shard.Spares, unfounded):
+		w.after(time.Second, func() { w.switchTo(p) })
+	default:
+		w.retired, e.Serving, e.SwitchedAt = e.Serving, p.Edition, 1
+		w.after(w.upTo(5*time.Second), func() { e.SwitchedAt = 0 })
+	}
 }
 
 func (w *world) wantStripes(n int) bool {

@@ -26,6 +26,7 @@ type world struct {
 	loss          float64
 	slowestAnswer time.Duration // to the controller
 	snapshotTime  time.Duration
+	routersAge    bool                     // they need a restart once the groups have changed
 	shortenedAt   map[string]time.Duration // by replica
 
 	machines  []*machine
@@ -55,6 +56,7 @@ type machine struct {
 
 	badDisk, full bool // its replicas store nothing; it has no memory to spare
 	hasClients    bool
+	frozen        bool // it cannot take a new file, and runs as it last did
 	renewable     bool // its supervisor has a new program
 	refuses       bool // the catalog's messages, as it cannot save them
 	processes     map[string]*process
@@ -72,7 +74,8 @@ type process struct {
 
 type group struct {
 	roster.Roster
-	leader uint64
+	leader    uint64
+	unfounded bool // it was added to a running cluster, and its founders wait for each other
 }
 
 const loadTime = 700 * time.Millisecond
@@ -97,7 +100,7 @@ func newWorld(t *testing.T, seed uint64, text string) *world {
 func (w *world) foundGroups() {
 	for _, shard := range w.file().Shards {
 		if w.groups[shard.Name] == nil {
-			w.groups[shard.Name] = &group{Roster: roster.Of(roster.IDs(shard.Listed()), nil).Placed(shard.Listed())}
+			w.groups[shard.Name] = &group{Roster: roster.Of(roster.IDs(shard.Listed()), nil).Placed(shard.Listed()), unfounded: w.latest.Revision > 0}
 		}
 	}
 }
@@ -238,6 +241,9 @@ func (m *machine) send(node *catalog.Node, message catalog.Message) {
 }
 
 func (m *machine) runProcesses(state *catalog.State) {
+	if m.frozen {
+		return
+	}
 	running := map[string]*process{}
 	for _, p := range m.parse(state.File).ProcessesAt(m.name) {
 		old, due := m.processes[p.ID], state.Operation.Restarting
@@ -289,6 +295,9 @@ func (m *machine) control() {
 		home := m.machine(r.Machine.Name)
 		v.Routers[r.AdminAddress] = controller.RouterReport{Up: m.side == home.side && home.processes[r.ID] != nil, HasClients: home.hasClients}
 	}
+	for _, shard := range d.Found {
+		m.groups[shard.Name].unfounded = false
+	}
 	for _, order := range d.Orders {
 		m.after(m.delay(), func() { m.obey(order) })
 	}
@@ -324,7 +333,9 @@ func (w *world) clock() time.Time { return time.Unix(0, 0).Add(w.now) }
 func (w *world) vitals() map[string]controller.Vitals {
 	all := map[string]controller.Vitals{}
 	for _, m := range w.machines {
-		if m.badDisk {
+		if m.frozen {
+			all[m.name] = controller.Vitals{Trouble: "it cannot take the catalog's file"}
+		} else if m.badDisk {
 			all[m.name] = controller.Vitals{Ailing: map[string]string{}}
 			for id, p := range m.processes {
 				if p.member != 0 {
@@ -344,13 +355,15 @@ func (w *world) checkRoom(_, _ *topology.Cluster, name string) error {
 }
 
 func (m *machine) reportOf(other *machine) controller.Report {
-	if !m.reaches(other) || other.node.State().Revision == 0 {
+	if !m.reaches(other) || other.frozen || other.node.State().Revision == 0 {
 		return controller.Report{Revision: m.node.State().Revision, Silent: true}
 	}
 	report := controller.Report{Revision: other.node.State().Revision, Renewable: other.renewable, Processes: map[string]controller.Process{}}
 	for id, p := range other.processes {
 		age := m.now - p.began
-		report.Processes[id] = controller.Process{Started: p.revision, Age: age, Up: true, Current: age > loadTime/20, Ran: true}
+		began := m.parse(cmp.Or(m.committed[p.revision], m.committed[1]).File)
+		old := m.routersAge && p.member == 0 && len(began.Shards) != len(m.parse(other.node.State().File).Shards)
+		report.Processes[id] = controller.Process{OldSettings: old, Started: p.revision, Age: age, Up: true, Current: age > loadTime/20, Ran: true}
 	}
 	return report
 }
@@ -365,7 +378,7 @@ func (m *machine) reportOfGroup(name string) roster.Report {
 		}
 	}
 	well := slices.DeleteFunc(g.In(roster.Voter), func(id uint64) bool { return health[id] != roster.Well })
-	if 2*len(well) <= len(g.In(roster.Voter)) {
+	if g.unfounded = g.unfounded && len(well) < len(g.Members); g.unfounded || 2*len(well) <= len(g.In(roster.Voter)) {
 		return roster.Report{}
 	}
 	if !slices.Contains(well, g.leader) {

@@ -89,6 +89,9 @@ func (p plan) staysUnwell(m Member) bool {
 
 // shed takes the vote from one of too many voters. Every member that does not stay is a voter by now.
 func (p plan) shed() (Action, Member) {
+	if holder, ok := p.first(p.isInTheWay); ok && len(p.In(Voter)) == len(p.wanted)+1 {
+		return p.makeWay(holder)
+	}
 	if m, ok := p.first(p.isDeadWeight); ok {
 		return Demote, m
 	}
@@ -100,6 +103,11 @@ func (p plan) shed() (Action, Member) {
 		func(m Member) bool { return !p.stays(m) && !p.isOpen(Seat(m.ID)) },
 		func(m Member) bool { return !p.stays(m) },
 	)
+	return p.giveUp(goes)
+}
+
+// giveUp takes a voter's vote, once it does not lead.
+func (p plan) giveUp(goes Member) (Action, Member) {
 	if goes.ID != p.Leader {
 		return Demote, goes
 	}
@@ -109,6 +117,21 @@ func (p plan) shed() (Action, Member) {
 		func(m Member) bool { return m.Role == Voter && m.ID != goes.ID },
 	)
 	return HandOver, heir
+}
+
+// isInTheWay reports whether a member's own successor votes, and its machine is wanted for another seat.
+func (p plan) isInTheWay(m Member) bool {
+	_, succeeded := p.first(func(other Member) bool { return Seat(other.ID) == Seat(m.ID) && other.Role == Voter && p.stays(other) })
+	return succeeded && !p.stays(m) && !p.isDeadWeight(m) && slices.ContainsFunc(p.wanted, func(place Place) bool { return place.Machine == m.Machine })
+}
+
+// makeWay gives up the one voter too many, even if another is dead. If the dead one went instead, no voter could be spared, and its seat would stay open.
+// The voters are even in number, so the quorum falls by one too, and the group survives as many more faults as before.
+func (p plan) makeWay(holder Member) (Action, Member) {
+	if m, ok := p.first(p.staysUnwell); ok {
+		return Blocked, m
+	}
+	return p.giveUp(holder)
 }
 
 // fill adds a member for an open seat. Those of members that are down go first.

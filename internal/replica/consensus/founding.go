@@ -19,6 +19,16 @@ func (r *recovery) founding() bool { return r.last.Index == FoundingIndex && !r.
 // awaitsRestoredPeers reports whether this replica holds a backup that the others may be about to get too.
 func (r *recovery) awaitsRestoredPeers() bool { return r.founding() && r.Epoch != 0 && r.ID == 0 }
 
+// FoundByMajority is the controller's word, for some ticks, that this group holds only copies of keys that another still serves.
+// Members that are silent then count as ones that have lost their disks, and copy the group's log when they return.
+// A replica that has restarted since its group began takes no notice, since it may have forgotten entries too.
+func (n *Node) FoundByMajority(ticks int) { n.recovery.excuseUntil = n.now + ticks }
+
+// excuses reports whether this replica may go on without so many members.
+func (r *recovery) excuses(missing int) bool {
+	return r.now < r.excuseUntil && r.unbroken && !r.lost && missing < r.members.quorum()
+}
+
 // meetFounders reports whether the founders have yet to agree on their history.
 func (r *recovery) meetFounders(reports map[uint64]heardReport) bool {
 	var absent, unlike []uint64
@@ -46,7 +56,7 @@ func (r *recovery) meetFounders(reports map[uint64]heardReport) bool {
 		r.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and moving their directories aside drops it", r.names(unlike)))
 	case len(unlike) > 0 && founders < r.members.quorum():
 		r.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or move this one's directory aside to keep their data", r.names(unlike)))
-	case len(absent) > 0:
+	case len(absent) > 0 && !r.excuses(len(absent)):
 		r.waitForAbsent(absent)
 	case founders < r.members.quorum():
 		r.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(r.members.voters)))

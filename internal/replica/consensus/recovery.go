@@ -60,6 +60,10 @@ type recovery struct {
 	waiting    string
 	readableAt uint64 // the state is too old to read until it has applied this index
 
+	// If it has run ever since its log held only what it was founded with: see FoundByMajority.
+	unbroken    bool
+	excuseUntil int
+
 	// If this replica started with a seal.
 	startedAt time.Time
 	voided    bool // a keeper has answered this start, so no later one can use the seal
@@ -83,7 +87,7 @@ type plea struct {
 func (r *recovery) startRecovery(s wal.Standing) {
 	r.Lineage, r.strangerAt = s.Lineage, -reportLifeTicks
 	r.nonce, r.lost = r.rand.Uint64()|1, s.Lost
-	r.seal, r.witnessed = s.Seal, s.Proven
+	r.seal, r.witnessed, r.unbroken = s.Seal, s.Proven, r.founding()
 	if s.Seal.Keepers != 0 {
 		r.startedAt = r.keeper.clock()
 	}
@@ -238,7 +242,7 @@ func (r *recovery) weighReports() {
 		r.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
 	case len(r.later(r.reports)) > 0:
 		r.waitFor(fmt.Sprintf("the data of %s is from a later restore or recovery: move aside the directories of those that hold the wrong data", r.names(r.later(r.reports))))
-	case len(t.absent) > 0:
+	case len(t.absent) > 0 && !r.excuses(len(t.absent)+t.lost):
 		r.waitForAbsent(t.absent)
 	default:
 		r.joinElection(t.best, t.term)
