@@ -33,7 +33,7 @@ without "the rewrite after a failed sync" internal/replica/wal/open.go 's/WriteA
 without "the witness's comparison" internal/replica/wal/open.go 's/return behind/return current/'
 without "the new term before a welcome" internal/replica/consensus/recovery.go 's/p\.term < r\.term/true/'
 without "the new term in a proof" internal/replica/consensus/recovery.go 's/r\.last\.Term >= r\.proofTerm/true/'
-without "the wait for absent replicas" internal/replica/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
+without "the wait for absent replicas" internal/replica/consensus/recovery.go 's/case len(t\.absent) > 0 /case len(t.absent) >= t.quorum /'
 without "the refusal when most are lost" internal/replica/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
 without "the floor of an election" internal/replica/consensus/recovery.go 's/r\.floor = floor//'
 without "the wait for a roster to settle" internal/replica/consensus/changes.go 's/Settled: n\.commit >= n\.changes\.settlesAt/Settled: true/'
