@@ -52,7 +52,7 @@ With the default stripes, 100 machines already starved the three cores. Then 5fc
 
 - A founder that goes back to a disk from before the catalog existed looks like one that has never voted. If that happens while the only other machine that voted is down, two lineages result. The minority's replicas are shut out, and lose nothing. Delete `catalog.json` on the minority.
 - A lone voter that starts from an old copy takes commands until any other machine answers it.
-- A voter that is resumed with its memory from a snapshot of a virtual machine keeps its token. Replicas have the same limit.
+- A voter that is resumed with its memory from a snapshot of a virtual machine keeps its token. Replicas have the same limit. This and the two before it have since been [fixed](bugs/a-stale-voter-of-the-catalog.md).
 - Each machine still picks a restore's first revision by its own clock. The lineage only stops their files from mixing.
 
 ## Tests that changed

@@ -46,10 +46,7 @@ func (l *Local) keepAsking(ctx context.Context, sittingOut bool) {
 		if waits := !now.briefed || now.site.Unbidden != 0; waits || claimant != "" || l.clerk.View().Leader == "" {
 			heard = l.askAround(ctx, waits, claimant) || heard
 		}
-		if sittingOut && time.Since(began) > loneFounderWait && (heard || len(l.own.Machines) == 1) {
-			sittingOut = false
-			l.clerk.StandBack(0)
-		}
+		sittingOut = sittingOut && !l.endSittingOut(time.Since(began), heard)
 		if len(now.unproven) > 0 {
 			l.update(func() { l.proveLoners(l.clerk.View()) })
 		}

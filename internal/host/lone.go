@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/wal"
@@ -18,6 +19,7 @@ import (
 //
 // A founding may likewise be a second one. So a machine that would found a catalog alone first gives the leader
 // of any other the time to claim it. If its own file names other machines, it also waits until one has answered.
+// So does the catalog's only voter after a reboot, since the catalog may have got other voters and revisions since its disk was copied.
 const loneFounderWait = 6 * time.Second
 
 func (s *site) isAlone(id string) bool {
@@ -38,14 +40,42 @@ func (l *Local) holdLoners() {
 
 // proveLoners ends their wait if the clerk's view shows that the machine runs the latest file.
 func (l *Local) proveLoners(v adminapi.View) {
-	alone := len(v.State.Voters) == 1 && v.State.Voters[0].Machine == v.Machine
-	if v.Leader != "" && !alone && v.State.Lineage == l.Lineage && v.State.FileRevision == l.Revision && v.Accepted == v.State.Revision {
+	if v.Leader != "" && !votesAlone(v) && v.State.Lineage == l.Lineage && v.State.FileRevision == l.Revision && v.Accepted == v.State.Revision {
 		l.unproven = nil
 	}
 }
 
-// mustSitOut reports whether the machine would found a catalog alone, for a lone replica that may have peers elsewhere by now.
-func (l *Local) mustSitOut() bool {
+func (l *Local) mustSitOut() bool { return l.foundsAlone() || !l.whole && l.isUnprovenLoneVoter() }
+
+func (l *Local) isUnprovenLoneVoter() bool {
+	v := l.clerk.View()
+	return v.State.Revision > 0 && votesAlone(v) && v.Standing != catalog.Seated
+}
+
+func votesAlone(v adminapi.View) bool {
+	return len(v.State.Voters) == 1 && v.State.Voters[0].Machine == v.Machine
+}
+
+// endSittingOut lets the machine lead if it need wait no longer, and reports whether it did.
+func (l *Local) endSittingOut(waited time.Duration, heard bool) bool {
+	if l.mustSitOut() {
+		knowsNobody := len(l.own.Machines) == 1
+		if l.isUnprovenLoneVoter() { // a lone replica that waits for the operator has the same doubt
+			knowsNobody = knowsNobody && len(l.clerk.Copy().Cluster.Machines) == 1 && len(l.standing.Load().unproven) == 0
+		}
+		if waited <= loneFounderWait || !heard && !knowsNobody {
+			return false
+		}
+	}
+	if l.isUnprovenLoneVoter() {
+		_ = l.clerk.Vouch() // or it waits again at its next start
+	}
+	l.clerk.StandBack(0)
+	return true
+}
+
+// foundsAlone reports whether the machine would found a catalog alone, for a lone replica that may have peers elsewhere by now.
+func (l *Local) foundsAlone() bool {
 	state := l.clerk.Copy()
 	return state.Revision == 0 && len(state.Voters) == 1 && l.Source != fromBackup &&
 		slices.ContainsFunc(l.ownReplicas(), func(r *topology.Replica) bool { return l.isAlone(r.ID) })

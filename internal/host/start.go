@@ -13,6 +13,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/controller"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/clerk"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -95,6 +96,10 @@ func (s *site) foundCatalog(store *clerk.Store, removed []string) error {
 	state, err := controller.Founding(s.cluster, string(s.Source), slices.Max(s.epochs()), removed)
 	s.Removed, state.Caps = state.Removed, s.dir.savedCaps()
 	store.Reset(state)
+	rebooted := func(r *topology.Replica) bool { return !s.ranSinceBoot(r.Process()) }
+	if s.Source == fromEarlier && (store.Witnessed() || slices.ContainsFunc(s.ownReplicas(), rebooted)) {
+		store.Doubt() // the directory may be a copy from before a catalog that it helped to found
+	}
 	return err
 }
 

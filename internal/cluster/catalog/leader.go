@@ -63,11 +63,12 @@ func (n *Node) Ready() bool {
 	return n.campaign != nil && n.campaign.proposed == nil && n.backed(func(promise) bool { return true })
 }
 
-// Propose asks for a state to be the next revision. It may lose to another leader's.
+// Propose asks for a state to be the next revision, and sets its Reached. It may lose to another leader's.
 func (n *Node) Propose(next *State) {
 	if !n.Ready() || next.Revision != n.State().Revision+1 {
 		panic("catalog: a proposal out of turn")
 	}
+	next.Reached = n.reached(next.Voters)
 	n.campaign.proposed = next
 }
 

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 )
 
@@ -32,29 +31,10 @@ type Node struct {
 	outbid      uint64        // the highest term that it has lost to
 }
 
-// NewNode returns a machine's node. proven says that disk is certainly the last that the machine stored.
+// NewNode returns a machine's node. proven says that, for all the machine knows, disk is the last that it stored.
 func NewNode(disk Disk, proven bool, dice *rand.Rand) *Node {
-	if !proven {
-		disk.Former = disk.formerTokens()
-		disk.Token, disk.Vouched = dice.Uint64()|1, false
-		disk.Writes++
-	}
+	disk.start(proven, dice)
 	return &Node{disk: disk, rand: dice}
-}
-
-// formerTokens returns those that have a seat, and the last few, which may have been given one unbeknown to this disk.
-func (d *Disk) formerTokens() (kept []uint64) {
-	const few = 8
-	all, seats := slices.Concat(d.Former, []uint64{d.Token}), d.Committed.Voters
-	if d.Accepted != nil {
-		seats = slices.Concat(seats, d.Accepted.State.Voters)
-	}
-	for i, token := range all {
-		if token != 0 && (i+few >= len(all) || slices.ContainsFunc(seats, func(v Voter) bool { return v.Token == token })) {
-			kept = append(kept, token)
-		}
-	}
-	return kept
 }
 
 // Place gives the node its machine's name, and those of all machines, as the committed state's file has them.
@@ -84,6 +64,9 @@ func (n *Node) Leader(now time.Duration) string {
 // Learn takes a committed state, if it is a later one of the machine's lineage.
 func (n *Node) Learn(s *State) {
 	if n.IsKin(s.Lineage.ID) && s.Revision > n.State().Revision {
+		if n.disk.wentBack(s) {
+			n.disk.redraw(nil, false, n.rand)
+		}
 		n.replace(s)
 	}
 }

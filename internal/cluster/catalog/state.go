@@ -19,6 +19,8 @@ type State struct {
 	Revision uint64  `json:"revision"` // 0 in what a founder starts with, which is not committed
 
 	Voters []Voter `json:"voters"` // they decide the next revision
+	// Reached has, by token, a revision that each voter's disk is known to have stored. See tokens.go.
+	Reached map[uint64]uint64 `json:"reached,omitempty"`
 
 	// File is the cluster file with nothing left to choose, and with the members that each group was last seen to have.
 	// Its generation counts operators' changes only. FileRevision is the revision that last changed it.

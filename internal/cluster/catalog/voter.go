@@ -37,8 +37,8 @@ type Proposal struct {
 type Disk struct {
 	Writes    uint64    `json:"writes"` // rises with each change
 	Token     uint64    `json:"token"`
-	Former    []uint64  `json:"former,omitempty"`  // the tokens from before reboots
-	Vouched   bool      `json:"vouched,omitempty"` // an operator says that those still hold
+	Former    []uint64  `json:"former,omitempty"`  // the tokens of earlier starts
+	Vouched   bool      `json:"vouched,omitempty"` // an operator or the witness says that those still hold
 	Promised  Ballot    `json:"promised"`
 	Committed *State    `json:"committed"`          // or a founder's state, or an empty one
 	Accepted  *Proposal `json:"accepted,omitempty"` // for the next revision

@@ -16,7 +16,7 @@ import (
 func vouchInCatalog(ctx context.Context, client *adminapi.Client, machine *topology.Machine, progress io.Writer) {
 	catalog := client.Catalog()
 	latest := catalog.Latest(ctx)
-	if latest.Leads || latest.State.Revision == 0 {
+	if latest.Leads {
 		return
 	}
 	for _, name := range latest.State.Seats() {

@@ -54,6 +54,17 @@ func (s *Store) Reset(state *catalog.State) {
 	s.opened, s.proven = catalog.Disk{Writes: s.writes, Committed: state}, false
 }
 
+// Doubt follows Reset, for a founder that may have voted with a disk that it no longer has. It then counts as one that has rebooted.
+func (s *Store) Doubt() { s.opened.Former = []uint64{unknownToken} }
+
+const unknownToken = 2 // those that are drawn are odd
+
+// Witnessed reports whether the machine has stored a catalog here since it booted.
+func (s *Store) Witnessed() bool {
+	seen, err := s.witness.Load()
+	return err != nil || seen.Write > 0
+}
+
 func (s *Store) save(disk catalog.Disk) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
