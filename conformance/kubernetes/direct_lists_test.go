@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"strings"
@@ -57,6 +58,21 @@ func (d *directTest) listsOfOneObjectsEvents(t *testing.T) {
 	}
 	if pages[through] <= pages[straight] {
 		t.Error("no list had an empty last page, so none was narrowed")
+	}
+	// Kubernetes 1.34's own pages repeat Events if the selector names the namespace, so these are compared with a list that has no pages.
+	some, err := straight.CoreV1().Events("found").List(t.Context(), metav1.ListOptions{FieldSelector: "involvedObject.name=b"})
+	must(t, err)
+	pageNumbers := regexp.MustCompile(`(?m)^\d+ `)
+	for _, key := range []string{"", ",metadata.namespace=found", ",metadata.namespace!=found", ",metadata.name=" + some.Items[len(some.Items)-1].Name} {
+		for _, namespace := range []string{"", "found"} {
+			o := metav1.ListOptions{FieldSelector: "involvedObject.name==b" + key}
+			want := pageNumbers.ReplaceAllString(list(straight, namespace, o), "")
+			for _, o.Limit = range []int64{-1, 2, 500, math.MaxInt64} {
+				if got := pageNumbers.ReplaceAllString(list(through, namespace, o), ""); got != want {
+					t.Errorf("%s in %q, by %d, gives\n%sand not\n%s", o.FieldSelector, namespace, o.Limit, got, want)
+				}
+			}
+		}
 	}
 	for _, args := range []string{"-n found describe serviceaccount b", "-n found get events --field-selector involvedObject.name=b"} {
 		messages := func(server string) string {

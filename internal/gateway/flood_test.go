@@ -117,3 +117,21 @@ func TestAHugeEventIsRefusedAndAHugeUploadPasses(t *testing.T) {
 		t.Fatal(got)
 	}
 }
+
+func TestOtherCallsWaitInTurn(t *testing.T) {
+	t.Parallel()
+	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == otherPath {
+			<-r.Context().Done()
+		}
+	})
+	bob := r.client(issue(r.ca, time.Hour, "bob"))
+	bob.call("GET", "/api", "").want(t, 200)
+	for range 200 {
+		request := bob.request("GET", otherPath, nil)
+		go bob.do(request)
+	}
+	eventually(t, "gets to wait", func() bool { return r.handler.others.Stats().Waiting > 0 })
+	r.node().call("PUT", leasePath, "a").want(t, 200)
+	r.node().call("GET", "/api/v1/nodes/b", "").want(t, 200)
+}

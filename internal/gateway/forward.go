@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bufio"
+	"errors"
+	"io"
 	"net/http"
 	"net/http/httputil"
 	"sync"
@@ -43,6 +46,16 @@ func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 	response, from, err := r.apiservers.Send(out, r.Kind, r.caller)
 	if err != nil {
 		return nil, err
+	}
+	if r.mayBeRefusal(response.StatusCode) {
+		body := bufio.NewReader(response.Body)
+		if start, _ := body.Peek(apicall.MostRefusalBytes); apicall.StoreRefused(start) { // a later read meets the error
+			return nil, errors.Join(errStoreRefused, response.Body.Close())
+		}
+		response.Body = struct {
+			io.Reader
+			io.Closer
+		}{body, response.Body}
 	}
 	if r.forwarded(response.StatusCode, from, sent); r.endsCleanly(response.StatusCode) {
 		response.Body = watchBody{response.Body}

@@ -31,7 +31,8 @@ type framed struct {
 	leave   context.CancelFunc
 
 	sent   time.Time
-	status int // once the answer has begun
+	status int             // once the answer has begun
+	held   *apicall.Answer // the beginning of one that may be the store's refusal
 	relay  atomic.Pointer[upstream.Relay]
 }
 
@@ -105,10 +106,22 @@ func (f *framed) forward() {
 	if f.relay.Store(relay); f.abandoned() {
 		relay.Cancel()
 	}
-	f.apiservers.Start(relay)
+	if f.Kind == apicall.Lease && f.method == http.MethodPut {
+		f.apiservers.StartUrgently(relay)
+	} else {
+		f.apiservers.Start(relay)
+	}
 }
 
 func (f *framed) Began(status int, fields []h2.Field, last bool) {
+	if f.mayBeRefusal(status) && !last {
+		f.held = &apicall.Answer{Status: status, Fields: slices.Clone(fields)}
+	} else {
+		f.begin(status, fields, last)
+	}
+}
+
+func (f *framed) begin(status int, fields []h2.Field, last bool) {
 	f.status = status
 	f.forwarded(status, f.relay.Load().Server, f.sent)
 	f.stream.Begin(status, fields, last)
@@ -116,6 +129,17 @@ func (f *framed) Began(status int, fields []h2.Field, last bool) {
 }
 
 func (f *framed) Received(data []byte, last bool) {
+	if held := f.held; held != nil {
+		switch held.Body = append(held.Body, data...); {
+		case !last && len(held.Body) < apicall.MostRefusalBytes:
+			return
+		case last && apicall.StoreRefused(held.Body):
+			f.Failed(errStoreRefused)
+			return
+		}
+		f.held, data = nil, held.Body
+		f.begin(held.Status, held.Fields, false)
+	}
 	f.stream.Write(data, last)
 	f.flushStream(last)
 }

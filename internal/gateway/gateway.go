@@ -6,7 +6,7 @@
 //	identity   finds out who calls
 //	apicall    sorts it
 //	room       bounds the memory that it holds
-//	gate       holds it back, if it is an Event, a node's registration or write of a status, or its list or watch on a new connection
+//	gate       holds it back while its like delay Leases
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
@@ -127,6 +127,7 @@ func (g *Gateway) beat(ctx context.Context) {
 		g.handler.directEvents.Stats()
 		g.handler.statuses.Stats()
 		g.handler.arrivals.Stats()
+		g.handler.others.Stats()
 		g.options.Pulse()
 	}
 }

@@ -26,27 +26,31 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	r.way, r.ctx = r, in.Context()
 	fields := h2.FieldsOf(in.Header)
 	r.introduce(fields)
-	switch claim := r.fullClaim(fields); {
-	case r.unauthorized():
-		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))
-	case r.path == "/readyz" && h.failUnready(w):
+	if r.unauthorized() {
+		w.Header().Set("Connection", "close") // so that the certificate is judged anew
+	}
+	claim := r.fullClaim(fields)
+	if !h.room.Take(claim) { // before any answer with a body, which waits for the caller to take it
+		r.metrics.count(r.Kind, noRoom)
+		apicall.Shed().Serve(w)
 		return
-	case !h.room.Take(claim):
-		r.refuse(noRoom, apicall.Shed())
-	default:
-		defer h.room.Give(claim)
-		if r.Kind == apicall.Watch {
-			ctx, cancel := context.WithCancel(in.Context())
-			defer cancel()
-			defer h.watches.begin(cancel)()
-			r.in, r.ctx = in.WithContext(ctx), ctx
-		}
-		if failure := r.holdBody(w); failure != nil {
-			r.refuse(rejected, apicall.Failure(failure))
-		} else {
-			r.consider(fields)
-			r.proceed()
-		}
+	}
+	defer h.room.Give(claim)
+	if r.Kind == apicall.Watch {
+		ctx, cancel := context.WithCancel(in.Context())
+		defer cancel()
+		defer h.watches.begin(cancel)()
+		r.in, r.ctx = in.WithContext(ctx), ctx
+	}
+	if r.unauthorized() {
+		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))
+	} else if r.path == "/readyz" && h.failUnready(w) {
+		return
+	} else if failure := r.holdBody(w); failure != nil {
+		r.refuse(rejected, apicall.Failure(failure))
+	} else {
+		r.consider(fields)
+		r.proceed()
 	}
 	if answer := <-r.verdict; answer != nil {
 		answer.Serve(w)

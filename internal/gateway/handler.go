@@ -25,10 +25,12 @@ const (
 )
 
 var (
-	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
+	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 32, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
+	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
+	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, Allowance: time.Minute, LeaseAllowance: 20 * time.Millisecond, Patience: 20 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
 	// No apiserver works on them, so only the gateway's own lag takes seats away.
 	directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}
@@ -42,6 +44,7 @@ type handler struct {
 	direct                     *direct.Writer // nil without --direct
 	directEvents               *gate.Gate
 	events, statuses, arrivals *gate.Gate
+	others                     *gate.Gate
 	brake                      gate.Brake
 	watches                    *watches
 	apiservers                 *upstream.Set
@@ -53,8 +56,8 @@ type handler struct {
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
-		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), watches: newWatches(), metrics: newMetrics(),
-		proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
+		watches: newWatches(), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -164,3 +164,18 @@ func TestNewTokensWatchesHoldNoFiles(t *testing.T) {
 	}
 	c.call("GET", otherPath, "").want(t, 200)
 }
+
+func TestARefusedCertificateIsJudgedAgain(t *testing.T) {
+	t.Parallel()
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		r, next := before(t, tellIdentity), issue(nil, time.Hour, "next")
+		bob, withToken := speaking(r.client(issue(next, time.Hour, "bob"))), speaking(r.client(issue(next, time.Hour, "bob")))
+		bob.call("GET", otherPath, "").want(t, 401)
+		eventually(t, "the 401 to end its connection", func() bool { return r.front.Connections() == 0 })
+		withToken.call("GET", otherPath, "", "Authorization: Bearer good").want(t, 200)
+		r.save(next, r.options.Files.ClientCA, "")
+		eventually(t, "the certificate to count", func() bool {
+			return bob.call("GET", otherPath, "").status == 200 && strings.Contains(withToken.call("GET", otherPath, "", "Authorization: Bearer good").body, "bob")
+		})
+	})
+}

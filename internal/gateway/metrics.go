@@ -19,11 +19,12 @@ const (
 	noRoom
 	rejected // for its certificate or its body
 	unsent
-	lost // it was sent, and got no answer
+	lost   // it was sent, and got no answer
+	failed // it was for a Lease, and an apiserver answered with 429 or a server error
 	outcomes
 )
 
-var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "rejected", "unsent", "lost"}
+var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "rejected", "unsent", "lost", "failed"}
 
 // No label holds a caller's text.
 type metrics struct {
@@ -75,7 +76,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		c := g.credentials.Load()
 		return float64(min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix()))
 	})
-	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals}
+	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents
 		for _, op := range h.direct.Clearance.Ops {

@@ -45,7 +45,14 @@ type way interface {
 
 func (r *request) sort(h *handler, peer *front.Peer, method, path, query, authorization string) {
 	r.handler, r.peer, r.method, r.path, r.query, r.began = h, peer, method, path, query, time.Now()
-	r.Call, r.caller = apicall.Of(method, path, query), h.callers.Of(peer.User, authorization)
+	r.Call = apicall.Of(method, path, query)
+	r.identify(authorization)
+}
+
+func (r *request) identify(authorization string) {
+	if r.caller = r.callers.Of(r.peer.User, authorization); r.caller.Known {
+		r.peer.Known()
+	}
 }
 
 func (r *request) unauthorized() bool {
@@ -72,18 +79,21 @@ func (r *request) gate() *gate.Gate {
 		return r.events
 	case r.Kind == apicall.Status && r.caller.Node:
 		return r.statuses
-	case !r.caller.Known || r.caller.User != nil && !r.caller.Node: // a node's token may have yet to renew
+	case r.renews() && r.caller.Known, r.Kind == apicall.Lease && r.caller.Node, r.path == "/readyz":
 		return nil
+	case !r.caller.Known || r.caller.User != nil && !r.caller.Node: // a node's token may have yet to renew
+		return r.others
 	case r.registers(), (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
 		return r.arrivals
 	default:
-		return nil
+		return r.others
 	}
 }
 
 // tenant is the namespace whose turn a request takes. Strangers could make namespaces up, so they have one turn among them.
+// So could any caller at the last gate, where only the callers' paces tell them apart.
 func (r *request) tenant() string {
-	if r.caller.Known {
+	if r.caller.Known && r.gate() != r.others {
 		return r.Namespace
 	}
 	return ""
@@ -149,32 +159,54 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	// A refusal or a dry run is quick, and says nothing of how long the work takes.
 	query, _ := url.ParseQuery(r.query) // the apiserver also skips the pairs that do not parse
 	served, took := status < 300 && !query.Has("dryRun"), time.Since(sent)
-	r.metrics.served(r.Kind, forwarded, time.Since(r.began))
+	result := forwarded
+	if r.Kind == apicall.Lease && (status == http.StatusTooManyRequests || status >= http.StatusInternalServerError) {
+		result = failed
+	}
+	r.metrics.served(r.Kind, result, time.Since(r.began))
 	r.callers.Answered(r.caller, status, r.renews())
 	r.turn.Leave(served)
 	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
 		r.arrivals.LeaseTook(took)
+		r.others.LeaseTook(took)
 	}
 }
+
+// mayBeRefusal reports whether an apiserver's answer may be the store's refusal of an Event. client-go would drop that Event, so the gateway gives a 429 in its place.
+func (r *request) mayBeRefusal(status int) bool {
+	return r.Kind == apicall.Event && status == http.StatusInternalServerError
+}
+
+var errStoreRefused = errors.New("the store has refused the write")
 
 // unanswered gives up the seat, and words the failure. That has Retry-After, at which client-go repeats even a write, only if the request
 // was not sent, or only reads: client-go also repeats a read when it loses its own connection.
 func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	r.turn.Leave(false)
-	if errors.Is(err, upstream.ErrUnsent) {
-		r.metrics.count(r.Kind, unsent)
-		return apicall.Failure(apierrors.NewServiceUnavailable("the gateway has no apiserver for the request, and its log says why")).WithRetryAfter()
+	if errors.Is(err, errStoreRefused) {
+		r.metrics.count(r.Kind, shed)
+		return apicall.Shed()
 	}
-	if !r.abandoned() {
+	sent := !errors.Is(err, upstream.ErrUnsent)
+	failure := apierrors.NewTimeoutError("the gateway lost the apiserver's answer, so the request may have been applied", 0)
+	if !sent {
+		r.metrics.count(r.Kind, unsent)
+		failure = apierrors.NewServiceUnavailable("the gateway has no apiserver for the request, and its log says why")
+	} else if !r.abandoned() {
 		r.metrics.count(r.Kind, lost)
 	}
-	answer := apicall.Failure(apierrors.NewTimeoutError("the gateway lost the apiserver's answer, so the request may have been applied", 0))
-	if reads {
-		return answer.WithRetryAfter()
+	switch {
+	case r.Kind == apicall.Watch: // at any other status, an informer would come to list again
+		return apicall.Failure(apierrors.NewTooManyRequests("the gateway has no apiserver for the watch, and its log says why", 0)).WithRetryAfter()
+	case !sent && r.Kind == apicall.Event:
+		return apicall.Failure(failure).WithRecordersRetryAfter()
+	case !sent || reads:
+		return apicall.Failure(failure).WithRetryAfter()
+	default:
+		return apicall.Failure(failure)
 	}
-	return answer
 }
 
 // claim returns the room that a request needs, given what it holds beside its answer.

@@ -10,13 +10,20 @@ import (
 
 func TestOneCallersResetsFailNobodyElse(t *testing.T) {
 	t.Parallel()
+	t.Run("Framed", func(t *testing.T) { resetsFailNobodyElse(t) })
+	t.Run("Handled", func(t *testing.T) { resetsFailNobodyElse(t, "Unusual: header") })
+}
+
+// resetsFailNobodyElse uses renewals, since no gate slows those down.
+func resetsFailNobodyElse(t *testing.T, headers ...string) {
+	t.Parallel()
 	busy, finish := context.WithCancel(t.Context())
 	defer finish()
 	r := newRig(t)
 	a := r.apiserver(func(http.ResponseWriter, *http.Request) { <-busy.Done() })
 	r.start(a)
 	renewal := make(chan answer, 1)
-	go func() { renewal <- r.node().call("PUT", leasePath, "a") }()
+	go func() { renewal <- r.node().call("PUT", leasePath, "a", headers...) }()
 	eventually(t, "the renewal to arrive", func() bool { return a.served.Load() == 1 })
 
 	var all sync.WaitGroup
@@ -26,7 +33,7 @@ func TestOneCallersResetsFailNobodyElse(t *testing.T) {
 			all.Go(func() {
 				for range 20 {
 					ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-					hasty.do(hasty.request("GET", leasePath, nil).WithContext(ctx))
+					hasty.do(hasty.request("PUT", leasePath, nil, headers...).WithContext(ctx))
 					cancel()
 				}
 			})

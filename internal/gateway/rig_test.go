@@ -18,6 +18,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -147,6 +148,7 @@ type apiserver struct {
 	*httptest.Server
 	served, connections                 atomic.Int64
 	unready, lacksStore, ignoresProxies atomic.Bool
+	lacksKMS                            atomic.Bool
 	frozen                              sync.RWMutex
 }
 
@@ -157,7 +159,8 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 		case r.Header.Get("Authorization") == "Bearer bad":
 			w.Header().Set("Connection", "close")
 			w.WriteHeader(http.StatusUnauthorized)
-		case path == "/readyz" && a.unready.Load(), r.RequestURI == "/readyz" && a.lacksStore.Load():
+		case path == "/readyz" && a.unready.Load(), r.RequestURI == "/readyz" && a.lacksStore.Load(),
+			path == "/readyz" && a.lacksKMS.Load() && !slices.Contains(r.URL.Query()["exclude"], "kms-providers"):
 			w.WriteHeader(http.StatusInternalServerError)
 		case path == "/readyz" || path == "/api":
 		case strings.HasSuffix(path, "/selfsubjectreviews"):

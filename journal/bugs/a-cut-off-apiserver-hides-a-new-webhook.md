@@ -7,7 +7,8 @@
 **Fix.** Before each watch, and before its answers about roles count, an apiserver must answer a consistent list of one object. Mirrors also prefer the healthiest apiserver, and leave one that fails.
 Health alone would not do, since a cache can be stale while `/readyz` passes.
 
-Reading found two more of the kind. A mirror whose version was ahead of a restored store saw no change for good. It now lists again if the store is behind it, or its evidence has lapsed.
+Reading found two more of the kind. A mirror whose version was ahead of a restored store saw no change for good, as another tester then showed with a restored etcd.
+It now lists again if the store is behind it, no apiserver was ready, or its evidence has lapsed.
 And the 30 s of a token left out the 10 s for which an apiserver caches it, so the gateway's own part is now 20 s.
 
 **Tests.** `TestNoWriteIsClearedByRulesThatMayBeStale`, and `TestATokenCountsOnlyWhileAnAPIServerVouchesForIt`.

@@ -2,6 +2,7 @@ package apicall
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
@@ -30,7 +31,14 @@ func (a Answer) WithRetryAfter() Answer {
 	return a
 }
 
-// Shed is the 429 for a request that no apiserver has been sent. It has no body, so that it takes one frame.
+// WithRecordersRetryAfter is WithRetryAfter for an Event in an outage. client-go's recorder tries for two minutes
+// while it cannot connect, but drops an Event after ten answers with Retry-After. This makes those last as long.
+func (a Answer) WithRecordersRetryAfter() Answer {
+	a.Fields = append(a.Fields, h2.Field{Name: "retry-after", Value: strconv.Itoa(11 + rand.N(3))})
+	return a
+}
+
+// Shed is the 429 for a request that was not applied. It has no body, so that it takes one frame.
 func Shed() Answer { return Answer{Status: http.StatusTooManyRequests}.WithRetryAfter() }
 
 // Failure answers with a Status, as an apiserver does.

@@ -87,7 +87,7 @@ func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
 		began := time.Now()
 		err := m.advance(ctx)
 		m.mu.Lock()
-		if m.current.learn(began, err); err != nil && m.current.fault() != nil {
+		if m.current.learn(began, err); errors.Is(err, errNoneReady) || err != nil && m.current.fault() != nil {
 			m.version = "" // the store may have been restored meanwhile
 		}
 		m.mu.Unlock()

@@ -44,18 +44,20 @@ type plugins struct {
 func pluginsIn(metrics io.Reader) (p plugins) {
 	lines := bufio.NewScanner(metrics)
 	for lines.Scan() {
-		p.add(lines.Bytes())
-		if found := pluginSeries.FindSubmatch(lines.Bytes()); found != nil {
-			p.admission = append(p.admission, string(found[1]))
-		} else if found := authorizerSeries.FindSubmatch(lines.Bytes()); found != nil {
-			p.authorizers = append(p.authorizers, string(found[1]))
-		} else if webhookSeries.Match(lines.Bytes()) {
+		line := lines.Bytes()
+		switch plugin, authorizer := pluginSeries.FindSubmatch(line), authorizerSeries.FindSubmatch(line); {
+		case plugin != nil:
+			p.admission = append(p.admission, string(plugin[1]))
+		case authorizer != nil:
+			p.authorizers = append(p.authorizers, string(authorizer[1]))
+		case webhookSeries.Match(line):
 			p.authorizers = append(p.authorizers, "Webhook")
-		} else if manifestSeries.Match(lines.Bytes()) {
+		case manifestSeries.Match(line):
 			p.manifests = true
-		} else if loadSeries.Match(lines.Bytes()) {
-			p.loaded += lines.Text()
+		case loadSeries.Match(line):
+			p.loaded += string(line)
 		}
+		p.add(line)
 	}
 	p.err = lines.Err()
 	return p

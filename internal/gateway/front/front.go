@@ -48,13 +48,14 @@ type Server struct {
 	Options
 	Loops *poll.Loops // which read the connections that speak HTTP/2
 
-	listener net.Listener
-	places   places
-	tls      *tls.Config
-	http     *http.Server // for HTTP/1.1
-	secured  *handoff
-	leaving  context.Context
-	leave    context.CancelFunc
+	listener  net.Listener
+	places    places
+	strangers strangers
+	tls       *tls.Config
+	http      *http.Server // for HTTP/1.1
+	secured   *handoff
+	leaving   context.Context
+	leave     context.CancelFunc
 
 	peers       sync.Map // a set of *Peer
 	connections atomic.Int64
@@ -96,7 +97,7 @@ func (s *Server) accept() {
 		case err != nil:
 			s.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRest)
-		case s.connections.Load() >= int64(s.MostConnections) && !s.places.dropOldest():
+		case s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.dropOldest():
 			_ = conn.Close() // nothing was written
 		default:
 			s.connections.Add(1)
@@ -106,10 +107,11 @@ func (s *Server) accept() {
 }
 
 func (s *Server) greet(tcp net.Conn) {
-	peer := &Peer{Since: time.Now()}
+	peer := &Peer{Since: time.Now(), strangers: &s.strangers}
 	peer.IP, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // which is TCP's
 	peer.socket = &socket{Socket: poll.Socket{Conn: tcp}, peer: peer, closed: sync.OnceFunc(func() {
 		s.peers.Delete(peer)
+		s.strangers.remove(peer)
 		s.connections.Add(-1)
 	})}
 	conn := tls.Server(peer.socket, s.tls)
@@ -136,7 +138,9 @@ func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
 		return err
 	}
 	peer.socket.greeting, peer.chain, peer.checked = nil, conn.ConnectionState().PeerCertificates, s.Credentials()
-	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
+	if peer.User, peer.Fault = peer.checked.UserOf(peer.chain); peer.User == nil {
+		s.strangers.add(peer)
+	}
 	return nil
 }
 
@@ -161,16 +165,20 @@ func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 	context.AfterFunc(open, two.GoAway)
 }
 
-// Recheck ends the connections whose certificates have expired or are no longer trusted. Only one call may run at a time.
+// Recheck ends the connections whose certificates have expired, are no longer trusted, or have come to be. Only one call may run at a time.
 func (s *Server) Recheck() {
 	credentials, now := s.Credentials(), time.Now()
 	for key := range s.peers.Range {
 		peer := key.(*Peer)
-		if peer.User == nil || peer.checked == credentials && now.Before(peer.User.Until) {
+		expired := peer.User != nil && !now.Before(peer.User.Until)
+		if peer.checked == credentials && !expired {
 			continue
 		}
 		peer.checked = credentials
-		if _, err := credentials.UserOf(peer.chain); err != nil || !now.Before(peer.User.Until) {
+		switch _, err := credentials.UserOf(peer.chain); {
+		case peer.Fault != nil && err == nil:
+			peer.hangUp()
+		case peer.User != nil && err != nil, expired:
 			s.Log.Warn("ending a connection, since its certificate no longer holds", "user", peer.User.GetName(), "error", err)
 			peer.hangUp()
 		}

@@ -1,8 +1,10 @@
 package front
 
 import (
+	"container/list"
 	"context"
 	"crypto/x509"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -16,11 +18,15 @@ type Peer struct {
 	Fault error
 	Since time.Time
 	IP    string
+	// Introducing says which of its requests wait for a token to be judged, with no room of their own.
+	Introducing struct{ Lease, Other atomic.Bool }
 
-	socket  *socket
-	rhythm  rhythm
-	chain   []*x509.Certificate
-	checked *identity.Credentials // what chain was last checked against
+	socket    *socket
+	strangers *strangers
+	place     atomic.Pointer[list.Element] // among those, or nil
+	rhythm    rhythm
+	chain     []*x509.Certificate
+	checked   *identity.Credentials // what chain was last checked against
 }
 
 type peerKey struct{}

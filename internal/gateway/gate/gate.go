@@ -21,6 +21,8 @@ type Policy struct {
 	Patience time.Duration
 	// LeastSeats are there however slow the apiservers are.
 	LeastSeats int
+	// MostOverdue slow requests may go on without their seats. That bounds what the apiservers hold while the store is down.
+	MostOverdue int
 	// Allowance is how much the gate's requests may slow each other down.
 	Allowance time.Duration
 	// LeaseAllowance is how much they may add to the time in which nine in ten Leases are written.
@@ -36,11 +38,11 @@ type Gate struct {
 	began   time.Time // at a rest
 	paces   paces
 
-	mu                sync.Mutex
-	queue             *admission.Queue[*Turn]
-	limit             limit
-	ceiling           ceiling
-	seated            int
+	mu      sync.Mutex
+	queue   *admission.Queue[*Turn]
+	limit   limit
+	ceiling ceiling
+	seats
 	firstDue, lastDue *Turn
 	shedding          bool // a call of shed is due
 }
@@ -49,6 +51,7 @@ type Gate struct {
 func New(p Policy) *Gate {
 	now := time.Now()
 	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
+	g.seats = seats{least: p.LeastSeats, mostOverdue: p.MostOverdue, overdueIn: map[string]int{}}
 	g.queue.Grace = p.Patience
 	return g
 }
@@ -57,14 +60,16 @@ func (g *Gate) now() time.Duration { return time.Since(g.began) }
 
 // A Turn is one request's seat at a gate. It must be left.
 type Turn struct {
-	gate    *Gate
-	verdict func(*Turn)
-	next    *Turn // among those whose verdicts are due
-	refused bool
+	gate      *Gate
+	namespace string
+	verdict   func(*Turn)
+	next      *Turn // among those whose verdicts are due
+	refused   bool
 
 	// The gate's lock guards these.
-	seated bool
-	since  time.Duration // when it was seated
+	seated, overdue bool
+	older, newer    *Turn
+	since           time.Duration // when it was seated
 }
 
 // unlock then gives the verdicts that have fallen due.
@@ -104,7 +109,7 @@ func (g *Gate) Bars(namespace string, account uint64) bool {
 // Join queues a request, and never waits. verdict gets its seat, or nil if it is refused.
 // That may be before Join returns, or on the goroutine of whoever frees a seat, so it must not wait either.
 func (g *Gate) Join(namespace string, account uint64, verdict func(*Turn)) {
-	t := &Turn{gate: g, verdict: verdict}
+	t := &Turn{gate: g, namespace: namespace, verdict: verdict}
 	g.mu.Lock()
 	defer g.unlock()
 	now := g.now()
@@ -137,7 +142,7 @@ func (t *Turn) Leave(served bool) {
 	if served {
 		g.limit.own.add(now-t.since, g.seated <= g.limit.least)
 	}
-	g.seated--
+	g.remove(t)
 	g.seat(now)
 }
 
@@ -152,13 +157,18 @@ func (g *Gate) LeaseTook(d time.Duration) {
 // seat fills the free seats.
 func (g *Gate) seat(now time.Duration) {
 	g.limit.adjust(now)
+	g.freeOverdue(now)
 	for g.seated < min(g.limit.open(now), int(g.ceiling)) {
 		t, ok := g.queue.Pop(now)
 		if !ok {
 			break
 		}
+		if g.stuck(t.namespace) {
+			g.judge(t, true)
+			continue
+		}
 		t.seated, t.since = true, now
-		g.seated++
+		g.add(t)
 		g.judge(t, false)
 	}
 	g.limit.used = max(g.limit.used, g.seated)

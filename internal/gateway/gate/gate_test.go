@@ -120,3 +120,34 @@ func TestSeatsDoNotGrowWhileNothingFinishes(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowRequestsOfOneNamespaceLeaveSeatsForOthers(t *testing.T) {
+	for _, every := range []time.Duration{200 * time.Millisecond, 10 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			lenient := policy
+			lenient.MostOverdue = 4 * policy.LeastSeats
+			g, refused := New(lenient), 0
+			var all sync.WaitGroup
+			all.Go(func() {
+				for range 30 * time.Second / every {
+					time.Sleep(every)
+					all.Go(func() {
+						turn := <-join(g, "slow", 1)
+						time.Sleep(10 * time.Second)
+						turn.Leave(true)
+					})
+				}
+			})
+			for range 60 {
+				time.Sleep(500 * time.Millisecond)
+				turn := <-join(g, "quiet", 2)
+				if turn.Leave(true); turn == nil {
+					refused++
+				}
+			}
+			if all.Wait(); refused > 0 {
+				t.Errorf("with a slow request every %v, %d of 60 quiet ones were refused", every, refused)
+			}
+		})
+	}
+}

@@ -38,6 +38,10 @@ func (w *response) queueHeadLocked(status int, last bool) {
 	if w.err != nil {
 		return
 	}
+	if w.header.Get("Connection") == "close" { // as in net/http
+		w.header.Del("Connection")
+		w.conn.goAwayLocked()
+	}
 	w.conn.out.headers(w.id, last, statusField(status), FieldsOf(w.header))
 }
 

@@ -28,3 +28,28 @@ func TestFilesLimitOnlyTheClaimsThatNeedThem(t *testing.T) {
 		t.Fatal("the file was not given back")
 	}
 }
+
+func TestAFullAccountCostsNoOtherItsRoomNorItselfItsUrgentClaims(t *testing.T) {
+	const size = 1 << 30
+	r := New(size, 0)
+	r.Take(Claim{Account: 1, Bytes: size / 4})
+	for bit := 1; bit < 64; bit++ {
+		if other := (Claim{Account: 1 + 1<<bit, Bytes: 1}); !r.Take(other) {
+			t.Errorf("account %#x is refused", other.Account)
+		}
+	}
+	if !r.Take(Claim{Account: 1, Bytes: 100 << 10, Urgent: true}) {
+		t.Error("its own urgent claim is refused")
+	}
+}
+
+func TestOneAccountCannotFillTheLastEighth(t *testing.T) {
+	r := New(1<<30, 0)
+	for account := range uint64(5) {
+		for r.Take(Claim{Account: account, Bytes: 100 << 10, Urgent: account == 4}) {
+		}
+	}
+	if !r.Take(Claim{Account: 5, Bytes: 100 << 10, Urgent: true}) {
+		t.Error("another's urgent claim is refused")
+	}
+}

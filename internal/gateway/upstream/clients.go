@@ -9,7 +9,6 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/h2"
-	"example.com/keyspace.git/internal/gateway/poll"
 )
 
 // clients are the connections to one apiserver on which one kind of Relay travels. One more is dialled whenever all are full.
@@ -84,7 +83,7 @@ func (s *Server) dialClient(config *tls.Config, kind apicall.Kind) (*h2.Client, 
 	if err != nil {
 		return nil, err
 	}
-	socket := conn.(*tls.Conn).NetConn().(*poll.Socket)
+	socket := socketOf(conn)
 	client := h2.NewClient(conn, socket, ways[kind].window, ways[kind].silence)
 	if err := s.loops[kind].Adopt(socket, client); err != nil {
 		return nil, errors.Join(ErrUnsent, err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -27,6 +28,16 @@ const (
 	// The version 0 lets an apiserver answer from its cache, so a gateway can start while the store is down.
 	publishedFlags = "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication?resourceVersion=0"
 )
+
+// ownChecks leaves out those that fail at all apiservers together, while Leases may still work. An apiserver ignores a name that it lacks.
+var ownChecks = func() string {
+	const mostKMSProviders = 16
+	excluded := []string{"etcd", "etcd-readiness", "kms-providers"}
+	for i := range mostKMSProviders {
+		excluded = append(excluded, fmt.Sprint("kms-provider-", i))
+	}
+	return "/readyz?" + url.Values{"exclude": excluded}.Encode()
+}()
 
 // probeUser has no rights but those of everybody.
 var probeUser = &user.DefaultInfo{Name: "keyspace-gateway:probe", Groups: []string{"keyspace-gateway:probes"}}
@@ -89,14 +100,14 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 		defer cancel()
 		return ask(t.own, p.server.request(ctx, http.MethodGet, path, ""), nil)
 	}
-	switch status, err := check("/readyz?exclude=etcd&exclude=etcd-readiness"); {
+	switch status, err := check(ownChecks); {
 	case status == 0:
 		return silent, err
 	case err != nil:
 		return unready, err
 	}
 	if _, err := check("/readyz"); err != nil {
-		return storeInDoubt, fmt.Errorf("its checks of the store: %w", err)
+		return storeInDoubt, fmt.Errorf("its checks of the store or a KMS: %w", err)
 	}
 	return ready, nil
 }

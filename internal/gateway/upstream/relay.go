@@ -30,20 +30,24 @@ type Relay struct {
 	set     *Set
 	tried   []*Server
 	unbegun int
-	owed    bool // by Server
+	owed    bool        // by Server
+	over    func() bool // says that it need not be recalled
 
 	mu       sync.Mutex
 	call     *h2.Call
+	urgent   *urgent // in place of a call
 	canceled bool
 }
 
 // Start sends a request. Its Receiver may be called before Start returns.
-func (s *Set) Start(r *Relay) {
-	if r.set, r.Server = s, s.choose(r.Kind, r.Caller, r.tried); r.Server == nil {
+func (s *Set) Start(r *Relay) { s.startAt(s.choose(r.Kind, r.Caller, r.tried), r) }
+
+func (s *Set) startAt(server *Server, r *Relay) {
+	if r.set, r.Server = s, server; server == nil {
 		r.Receiver.Failed(ErrUnsent)
 		return
 	}
-	r.owed = true
+	r.owed, r.over = true, server.recalls[r.Kind].add(r.Cancel)
 	r.Server.owed[r.Kind].Add()
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
@@ -87,14 +91,20 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 func (r *Relay) Widen(bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.call.Widen(bytes)
+	if r.urgent != nil {
+		r.urgent.widen(bytes)
+	} else {
+		r.call.Widen(bytes)
+	}
 }
 
 // Cancel makes the request fail, unless it has ended.
 func (r *Relay) Cancel() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.canceled = true; r.call != nil {
+	if r.canceled = true; r.urgent != nil {
+		r.urgent.cancel()
+	} else if r.call != nil {
 		r.call.Cancel()
 	}
 }
@@ -110,13 +120,24 @@ func (r *relayReceiver) settle() {
 }
 
 func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
-	r.settle()
+	if r.settle(); last {
+		r.over()
+	}
 	r.Receiver.Began(status, fields, last)
 }
 
-func (r *relayReceiver) Received(data []byte, last bool) { r.Receiver.Received(data, last) }
+func (r *relayReceiver) Received(data []byte, last bool) {
+	if last {
+		r.over()
+	}
+	r.Receiver.Received(data, last)
+}
 
 func (r *relayReceiver) Failed(err error) {
+	if r.over(); r.owed && errors.Is(err, context.Canceled) {
+		r.owed = false
+		r.Server.owed[r.Kind].Forgive()
+	}
 	switch r.settle(); {
 	case errors.Is(err, h2.ErrUnbegun) && r.unbegun < mostUnbegun:
 		r.unbegun++

@@ -20,7 +20,7 @@ import (
 const (
 	silent int32 = iota
 	unready
-	storeInDoubt // it is ready, but for its checks of the store
+	storeInDoubt // it is ready, but for its checks of the store or of a KMS
 	ready
 )
 
@@ -39,11 +39,13 @@ type Server struct {
 	address, name string // to dial, and in its certificate
 	loops         loops
 
-	transports atomic.Pointer[transports]
-	health     atomic.Int32
-	believes   atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
-	owed       [apicall.Kinds]debt.Debt              // requests whose answers have not begun
-	failedDial atomic.Pointer[failedDial]
+	transports  atomic.Pointer[transports]
+	health      atomic.Int32
+	believes    atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
+	owed        [apicall.Kinds]debt.Debt              // requests whose answers have not begun
+	recalls     [apicall.Kinds]recall
+	loneWatches recall // which travel alone, so that no ping ends them
+	failedDial  atomic.Pointer[failedDial]
 }
 
 type failedDial struct {
@@ -51,13 +53,14 @@ type failedDial struct {
 	err error
 }
 
-// Ready reports whether the apiserver is ready, and believes the gateway. A fault of one shard does not count: it fails
+// Ready reports whether the apiserver is ready, and believes the gateway. A fault of one shard or of a KMS does not count: it fails
 // every apiserver's checks at once, and must not make all gateways unready or stop their direct writes to the other shards.
 func (s *Server) Ready() bool { return s.health.Load() >= storeInDoubt && s.believes.Load() != nil }
 
 // HealthiestFirst orders apiservers.
 func HealthiestFirst(a, b *Server) int { return cmp.Compare(b.health.Load(), a.health.Load()) }
 
+// send needs a request whose context ends when it is over.
 func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller) (*http.Response, error) {
 	r.URL.Scheme, r.URL.Host = "https", s.Host
 	if caller.User == nil {
@@ -69,7 +72,20 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	}
 	s.owed[kind].Add()
 	defer s.owed[kind].Settle()
-	return s.transports.Load().of(r, kind, caller).RoundTrip(r)
+	ctx, cancel := context.WithCancel(r.Context())
+	join := func(to *recall) {
+		over := to.add(cancel)
+		context.AfterFunc(ctx, func() { over() })
+	}
+	if join(&s.recalls[kind]); kind == apicall.Watch && TravelsAlone(r, caller) {
+		join(&s.loneWatches)
+	}
+	response, err := s.transports.Load().of(r, kind, caller).RoundTrip(r.WithContext(ctx))
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols { // whose connection net/http has let go of
+		body := response.Body
+		context.AfterFunc(ctx, func() { _ = body.Close() }) // an error means that it is closed
+	}
+	return response, err
 }
 
 func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error) {
@@ -113,7 +129,7 @@ func (s *Server) dialTwo(ctx context.Context, config *tls.Config) (net.Conn, err
 		return nil, fmt.Errorf("%w: %s does not speak HTTP/2", ErrUnsent, s.address)
 	}
 	// Otherwise the kernel would go on to send the requests of a connection that was given up, whose callers have had 504.
-	_ = conn.(*tls.Conn).NetConn().(*poll.Socket).Conn.(*net.TCPConn).SetLinger(0) // it fails only if the connection has
+	_ = socketOf(conn).Conn.(*net.TCPConn).SetLinger(0) // it fails only if the connection has
 	return conn, nil
 }
 

@@ -47,8 +47,8 @@ type transports struct {
 
 type pools struct {
 	relays [apicall.Kinds]clients
-	shared [apicall.Kinds]*http.Transport // HTTP/2
-	single *http.Transport                // HTTP/1.1, with a connection for each request
+	shared [apicall.Kinds]sharing // HTTP/2
+	single *http.Transport        // HTTP/1.1, with a connection for each request
 }
 
 func newTransports(credentials *identity.Credentials, s *Server) (*transports, error) {
@@ -73,14 +73,20 @@ func newPools(config *tls.Config, s *Server) *pools {
 	for kind := range s.loops {
 		p.relays[kind].dial = func() (*h2.Client, error) { return s.dialClient(two, kind) }
 	}
-	dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) { return s.dialTwo(ctx, two) }
+	dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		conn, err := s.dialTwo(ctx, two)
+		if err == nil {
+			socketOf(conn).Conn = &sharedConn{Conn: socketOf(conn).Conn}
+		}
+		return conn, err
+	}
 	for kind, way := range ways {
 		// Idle connections are left for the apiserver to close. With an IdleConnTimeout, net/http can miscount them, and would never dial again.
-		p.shared[kind] = &http.Transport{
+		p.shared[kind] = sharing{&http.Transport{
 			DialTLSContext: dialTwo, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxConnsPerHost: 1, // of those with a stream to spare. Otherwise each request that finds none would dial
 			HTTP2:           &http.HTTP2Config{MaxReceiveBufferPerStream: way.window, SendPingTimeout: way.silence / 3, PingTimeout: way.silence},
-		}
+		}}
 	}
 	return p
 }
@@ -92,7 +98,7 @@ func (t *transports) poolsOf(caller identity.Caller) *pools {
 	return t.bare
 }
 
-func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Caller) *http.Transport {
+func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Caller) http.RoundTripper {
 	p := t.poolsOf(caller)
 	if TravelsAlone(r, caller) {
 		return p.single

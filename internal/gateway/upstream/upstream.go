@@ -1,6 +1,6 @@
 // Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
 //
-// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
+// No write is sent twice, but by StartUrgently. Any other request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
 // an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
 // on a connection that was used before, which no caller's is.
 package upstream
@@ -100,6 +100,7 @@ func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
 		})
 	}
 	all.Wait()
+	go s.keepRecalling(ctx)
 }
 
 // Ready reports whether there is an apiserver that is ready for every request.
@@ -136,19 +137,26 @@ func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server)
 	first := rand.N(len(s.servers))
 	for i := range s.servers {
 		o := s.servers[(first+i)%len(s.servers)]
-		if !o.General && kind != apicall.Lease || caller.User != nil && o.believes.Load() == nil || slices.Contains(tried, o) {
+		if !o.takes(kind) || caller.User != nil && o.believes.Load() == nil || slices.Contains(tried, o) {
 			continue
 		}
-		fitness, owed := 4*o.health.Load(), o.owed[kind].Owed()
-		if kind == apicall.Lease && o.forLeases {
-			fitness += 2
-		}
-		if kind == apicall.Lease && !o.owed[kind].SilentFor(leaseSilence) {
-			fitness++
-		}
+		fitness, owed := o.fitness(kind), o.owed[kind].Owed()
 		if best == nil || fitness > bestFitness || fitness == bestFitness && owed < bestOwed {
 			best, bestFitness, bestOwed = o, fitness, owed
 		}
 	}
 	return best
+}
+
+func (s *Server) takes(kind apicall.Kind) bool { return s.General || kind == apicall.Lease }
+
+func (s *Server) fitness(kind apicall.Kind) int32 {
+	fitness := 4 * s.health.Load()
+	if kind == apicall.Lease && s.forLeases {
+		fitness += 2
+	}
+	if kind == apicall.Lease && !s.owed[kind].SilentFor(leaseSilence) {
+		fitness++
+	}
+	return fitness
 }
