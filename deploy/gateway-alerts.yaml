@@ -6,8 +6,8 @@ groups:
     rules:
       - alert: KeyspaceGatewayLeasesFailing
         expr: |
-          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost"}[30s])
-            or rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost"}[150s]))
+          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost|failed"}[30s])
+            or rate(keyspace_gateway_requests_total{kind="lease", outcome=~"shed|no_room|unsent|lost|failed"}[150s]))
           > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s])
             or rate(keyspace_gateway_requests_total{kind="lease"}[150s]))
         for: 0s
