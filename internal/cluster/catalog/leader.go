@@ -202,6 +202,7 @@ func (n *Node) owed() *State {
 		return latest.State
 	}
 	first := n.State().Next()
+	first.Founding = n.State().Lineage.ID
 	first.Lineage.ID, first.FileRevision, first.Voters = n.rand.Uint64()|1, first.Revision, slices.Clone(first.Voters)
 	for i, v := range first.Voters {
 		first.Voters[i].Token = n.campaign.peers[v.Machine].token

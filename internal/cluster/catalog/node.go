@@ -66,6 +66,7 @@ func (n *Node) Learn(s *State) {
 	if n.IsKin(s.Lineage.ID) && s.Revision > n.State().Revision {
 		if n.disk.wentBack(s) {
 			n.disk.redraw(nil, false, n.rand)
+			n.disk.Founding = 0
 		}
 		n.replace(s)
 	}
@@ -85,6 +86,11 @@ func (n *Node) Join(now time.Duration, s *State) {
 }
 
 func (n *Node) replace(s *State) {
+	if old := n.State(); old.Revision == 0 {
+		n.disk.Founding = old.Lineage.ID
+	} else if old.Lineage.ID != s.Lineage.ID {
+		n.disk.Founding = 0
+	}
 	n.disk.Committed, n.disk.Accepted = s, nil
 	n.disk.Writes++
 	if n.campaign != nil {

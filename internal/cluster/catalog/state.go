@@ -19,6 +19,8 @@ type State struct {
 	Revision uint64  `json:"revision"` // 0 in what a founder starts with, which is not committed
 
 	Voters []Voter `json:"voters"` // they decide the next revision
+	// Founding is the lineage's ID before its first revision. A seat with no token is for a disk that began with that.
+	Founding uint64 `json:"founding,omitempty"`
 	// Reached has, by token, a revision that each voter's disk is known to have stored. See tokens.go.
 	Reached map[uint64]uint64 `json:"reached,omitempty"`
 

@@ -37,8 +37,9 @@ type Proposal struct {
 type Disk struct {
 	Writes    uint64    `json:"writes"` // rises with each change
 	Token     uint64    `json:"token"`
-	Former    []uint64  `json:"former,omitempty"`  // the tokens of earlier starts
-	Vouched   bool      `json:"vouched,omitempty"` // an operator or the witness says that those still hold
+	Former    []uint64  `json:"former,omitempty"`   // the tokens of earlier starts
+	Vouched   bool      `json:"vouched,omitempty"`  // an operator or the witness says that those still hold
+	Founding  uint64    `json:"founding,omitempty"` // the lineage's ID in the founder's state that it began with
 	Promised  Ballot    `json:"promised"`
 	Committed *State    `json:"committed"`          // or a founder's state, or an empty one
 	Accepted  *Proposal `json:"accepted,omitempty"` // for the next revision
@@ -140,11 +141,15 @@ func (n *Node) Standing() Standing {
 }
 
 func (d *Disk) standing(seat Voter) Standing {
-	founder := d.Committed.Revision == 0 // whose seat is for its first token
+	// A founder's seat is for its first token. One that came too late for the first revision keeps it so, until another names its token.
+	late := seat.Token == 0
+	founder := d.Committed.Revision == 0 || late && d.Founding != 0 && d.Founding == d.Committed.Founding
 	switch former := slices.Contains(d.Former, seat.Token); {
 	case seat.Token == d.Token, founder && len(d.Former) == 0, d.Vouched && (former || founder):
 		return Seated
-	case former || seat.Token == 0: // a founder that came late has had no vote to lose
+	case former, late && founder:
+		return Rebooted
+	case seat.Token == 0 && d.Committed.Founding == 0: // nobody has had its vote
 		return Rebooted
 	}
 	return ""

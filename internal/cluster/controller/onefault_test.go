@@ -126,3 +126,18 @@ func TestAHomeWithNoRoomGetsItsRoutersAtOnceAndItsReplicasLater(t *testing.T) {
 	w.run(2 * healed)
 	w.expectPlacement(planned)
 }
+
+// The first revision needs only most founders, so it may have no token for the others' seats.
+func TestACatalogOutlivesADeathJustAfterItsFounding(t *testing.T) {
+	eachSeed(t, *seeds/2, func(t *testing.T, seed uint64) {
+		n := 3 + 2*int(seed%2)
+		w := newWorld(t, seed, layout(n, fmt.Sprintf("[{name: default, replicas: %d}]", n)))
+		w.onCommit = func(by *machine) {
+			w.onCommit = nil
+			w.after(w.upTo(100*time.Millisecond), by.kill)
+		}
+		if w.run(time.Minute); w.leader() == nil {
+			t.Error(w.unsettled())
+		}
+	})
+}
