@@ -1,6 +1,9 @@
 package operate
 
-import "testing"
+import (
+	"path/filepath"
+	"testing"
+)
 
 func TestMachinesJoinWithOneCommandEach(t *testing.T) {
 	t.Parallel()
@@ -29,4 +32,26 @@ func TestMachinesJoinWithOneCommandEach(t *testing.T) {
 	f.start("e", "--join", "--address", "127.0.0.3")
 	f.waitReadyOn("e", 2)
 	expect(t, client, "/registry/events/n/a", "saved")
+}
+
+func TestAReplacedMachineDoesNotJoinAgain(t *testing.T) {
+	t.Parallel()
+	f := foundStriped(t, 1)
+	f.waitReady()
+	join := func(name, address string) {
+		f.start(name, "--join", "--address", address, "--runs", "routers")
+		f.waitUntil(name+" to join", func() bool { return f.fileOn("a").Machine(name) != nil && f.catalog().Operation == nil })
+	}
+	join("d", "127.0.0.2")
+	join("e", "127.0.0.3")
+	f.stop("d")
+	current := filepath.Join(t.TempDir(), "cluster.yaml")
+	write(t, current, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+	run(t, f.Cluster, "replace-machine", "d", "e", "--config", current)
+	f.start("d", "--join", "--address", "127.0.0.2", "--runs", "routers")
+	join("f", "127.0.0.4") // by when d has had its turn
+	join("g", "127.0.0.5")
+	if f.fileOn("a").Machine("d") != nil {
+		t.Error("it is in the cluster again")
+	}
 }

@@ -46,12 +46,15 @@ func withSelf(ctx context.Context, given *topology.Cluster, o MachineOptions) (*
 }
 
 // enlist has the catalog add the machine, and give it its part of each striped shard. It waits for its turn, since many may join at once.
-func (l *Local) enlist(ctx context.Context, self topology.NewMachine) error {
+func (l *Local) enlist(ctx context.Context, self topology.NewMachine, before *site) error {
 	self.Supervisor = l.address
 	for record, refused := l.client.Catalog(), uint64(0); ; {
 		leader, err := record.Leader(ctx)
 		if err != nil {
 			return err
+		}
+		if before.wasMember(self.Name, &leader.State) {
+			return nil // it still is one, or an operator has taken it out
 		}
 		newcomers := slices.DeleteFunc(leader.State.Healing.Newcomers, func(name string) bool { return slices.Contains(leader.Silent, name) })
 		text, err := withNewMachine(leader.State.File, newcomers, self)
@@ -67,6 +70,11 @@ func (l *Local) enlist(ctx context.Context, self topology.NewMachine) error {
 			return ctx.Err()
 		}
 	}
+}
+
+// wasMember reports whether a directory has run a file of a catalog under a name, or one that the catalog has removed since. s is nil in a new directory.
+func (s *site) wasMember(name string, state *catalog.State) bool {
+	return s != nil && !s.unconfirmed && s.Machines[0] == name && (s.Revision > 0 && s.Lineage == state.Lineage || slices.Contains(state.Removed, name))
 }
 
 // withNewMachine returns nil if the file has the machine. That waits among the newcomers until they can take whole stripes, or healing fills it.

@@ -76,7 +76,7 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	l.cluster, l.Executable, l.RouterFlags, l.Machines = cluster, o.Executable, o.RouterFlags, []string{o.Machine}
 	l.argv, l.interrupted, l.inherited = o.Argv, ctx.Err, inherited
 	if err = l.startMachine(ctx, o, own, before); err == nil && o.Join != nil && inherited == nil {
-		err = l.enlist(ctx, *o.Join)
+		err = l.enlist(ctx, *o.Join, before)
 	}
 	if err != nil {
 		l.Stop()
