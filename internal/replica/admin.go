@@ -70,6 +70,9 @@ type Status struct {
 	// ClusterVersion is the one in force, or a later one that its log already requires.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 
+	// Origin names the backup that its log was founded from, if any.
+	Origin uint64 `json:"origin,omitempty"`
+
 	History   uint64 `json:"history"` // replicas that differ in it do not hold the same data
 	Epoch     uint64 `json:"epoch"`
 	Term      uint64 `json:"term"`
@@ -193,6 +196,7 @@ func (p *process) status() Status {
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes, s.Archived = stats.CompactRevision, c.log.Sizes().Snapshot, p.metrics.archived.Load()
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
+	s.Origin = c.log.Standing().Origin
 	if gap := c.log.Gap(); gap.After != 0 {
 		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true
 	}

@@ -68,6 +68,9 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
 		}
 		say("%s: log ends at entry %d of term %d, in lineage %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
+		if onlyRestored(s) {
+			say("%s: holds the backup %016x, and has not served since it was restored", s.ID, s.Origin)
+		}
 		if s.Gap {
 			say("%s: also holds later writes, which it cannot use without the entries that it missed; choosing it loses them", s.ID)
 		}
@@ -195,9 +198,21 @@ func mostVote(shard *topology.Shard, statuses []*replica.Status) bool {
 	return voting > len(statuses)/2
 }
 
-// rivals reports whether a replica has served in another history than the chosen one. No rule can compare their logs.
+// rivals reports whether a replica has served in another history than the chosen one, or holds another backup. No rule can compare their logs.
 func rivals(s, chosen *replica.Status) bool {
-	return s != nil && s.History != chosen.History && s.LastIndex > consensus.FoundingIndex
+	switch {
+	case s == nil:
+		return false
+	case onlyRestored(s) && chosen.LastIndex == consensus.FoundingIndex: // founders have no history in common until they have all met
+		return s.Origin != chosen.Origin
+	default:
+		return s.History != chosen.History && (s.LastIndex > consensus.FoundingIndex || onlyRestored(s))
+	}
+}
+
+// onlyRestored reports whether a replica holds a backup, and has not served since.
+func onlyRestored(s *replica.Status) bool {
+	return s.LastIndex == consensus.FoundingIndex && s.Origin != 0
 }
 
 func lessCurrent(a, b *replica.Status) bool {

@@ -227,3 +227,47 @@ func TestAStripeThatStartsLateIsAskedForItsDeletesToo(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoverDoesNotChooseBetweenARestoreAndOtherData(t *testing.T) {
+	t.Parallel()
+	restored := replica.Status{LastIndex: 1, LastTerm: 1, History: 7, Origin: 3}
+	for name, c := range map[string]struct {
+		other replica.Status
+		want  string
+	}{
+		"an old log":                      {replica.Status{LastIndex: 9, LastTerm: 2, History: 5}, "--from"},
+		"an old log from the same backup": {replica.Status{LastIndex: 9, LastTerm: 2, History: 5, Origin: 3}, "--from"},
+		"another backup":                  {replica.Status{LastIndex: 1, LastTerm: 1, History: 7, Origin: 4}, "--from"},
+		"an empty founder":                {replica.Status{LastIndex: 1, LastTerm: 1}, "--from"},
+		"the same backup, a moment later": {replica.Status{LastIndex: 1, LastTerm: 1, History: 8, Origin: 3}, "repeat with"},
+		"the same restore, which has run": {replica.Status{LastIndex: 9, LastTerm: 2, History: 7, Origin: 3}, "repeat with"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := planRecovery(t, c.other, restored, restored); err == nil || !strings.Contains(err.Error(), c.want) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestRecoverSaysThatItDropsWhatFollowsAGap(t *testing.T) {
+	t.Parallel()
+	said, err := planRecovery(t, replica.Status{LastIndex: 5, Gap: true}, replica.Status{LastIndex: 4}, replica.Status{})
+	if !errors.Is(err, errUnconfirmed) || !strings.Contains(said, "default-1: also holds later writes") || strings.Contains(said, "default-2: also") {
+		t.Errorf("got %v:\n%s", err, said)
+	}
+}
+
+// planRecovery runs Recover without consent, on three replicas that are recovering.
+func planRecovery(t *testing.T, statuses ...replica.Status) (string, error) {
+	client := openCluster(t, "shards: [default]")
+	shard := client.Cluster.Default()
+	for i, status := range statuses {
+		status.Role = replica.RoleRecovering
+		playReplica(t, shard.Replicas[i], func() replica.Status { return status })
+	}
+	var said strings.Builder
+	err := Recover(t.Context(), client, shard, "", false, &said)
+	return said.String(), err
+}
