@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -103,4 +104,36 @@ func TestASplitEndsAfterItsShardWasRecoveredEmpty(t *testing.T) {
 	f.recoverSales()
 	run(t, f.Cluster, split...)
 	run(t, f.Cluster, "backup", filepath.Join(t.TempDir(), "backup"), "--dir", onEdge)
+}
+
+// c has the old shard's keys, and a log of the new shard from before the copy began.
+func TestASplitShardThatIsRecoveredFromBeforeItsCopyGetsTheOldShardsKeys(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]string{{"default", "sales"}, {"sales", "default"}} {
+		t.Run(order[0]+" first", func(t *testing.T) {
+			t.Parallel()
+			f, _ := foundWithSpares(t, 3, "a", "b", "c")
+			client, onEdge := f.Dial(nil, f.waitReady().Endpoints...), filepath.Join(f.Dir, "edge")
+			put(t, client, sales+"a", "v")
+			begun, err := f.file().BeginSplit(topology.NewShard{Name: "sales", Prefix: sales})
+			check(t, err)
+			f.push(begun)
+			f.waitUntil("every replica of both shards to be current", func() bool {
+				_, err := f.Run("check", "default", "sales", "--dir", onEdge)
+				return err == nil
+			})
+			f.stop("c")
+			run(t, f.Cluster, "split", sales, "sales", "--dir", onEdge)
+			f.wipe("a", "b")
+			f.startEach([]string{"c", "a", "b"})
+			for _, shard := range order {
+				f.waitUntil("the recovery of "+shard, func() bool {
+					out, err := f.Run("recover", "--shard", shard, "--accept-data-loss", "--dir", onEdge)
+					t.Log(out)
+					return err == nil || shard == order[0] && strings.Contains(out, "sales is recovered, but")
+				})
+			}
+			expect(t, client, sales+"a", "v")
+		})
+	}
 }

@@ -37,6 +37,11 @@ func writeEmpty(group *topology.Shard) func(io.Writer) error {
 	return func(w io.Writer) error {
 		store := EmptyState(group)
 		defer store.Close()
+		if group.Split == topology.Copying {
+			if err := store.AwaitSplit(); err != nil {
+				return err
+			}
+		}
 		snapshot := store.Snapshot()
 		defer snapshot.Close()
 		_, err := snapshot.WriteTo(w)

@@ -12,9 +12,6 @@ const (
 	// A run's number counts runs in its high bits. The low ones are drawn, so that two runs that begin together differ.
 	drawnBits = 24
 
-	// SplitLoad names the load of every split. An import names its own after its etcds.
-	SplitLoad = "split"
-
 	// MaxFreeze is how long a source may refuse its clients before the cutover is given up, well before Kubernetes takes a node for dead.
 	MaxFreeze = 20 * time.Second
 	// LongestRound is the longest round of catching up after which a source may be fenced while they could still get shorter.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -51,7 +50,7 @@ func (s *shardSide) endImport(ctx context.Context, acceptDataLoss bool) error {
 		case err != nil:
 			return err
 		case !move.Loading:
-		case move.Load == livecopy.SplitLoad:
+		case move.Load == shardapi.SplitLoad:
 			return fmt.Errorf("%v is still loading: repeat `keyspace split`", each)
 		case !acceptDataLoss:
 			return fmt.Errorf("%v is still loading, and may lack any of etcd's keys: finish the import with `keyspace import --cut-over`. "+

@@ -85,7 +85,7 @@ func (m *Mover) Move(ctx, steady context.Context, vet, announce func(context.Con
 	if _, err := livecopy.TakeOver(ctx, m.source, m.target); err != nil {
 		return err
 	}
-	if err := m.target.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(livecopy.SplitLoad)}); err != nil {
+	if err := m.target.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(shardapi.SplitLoad)}); err != nil {
 		return err
 	}
 	target, err := m.target.MoveState(ctx)
@@ -180,7 +180,7 @@ func (m *Mover) Settle(ctx context.Context) (cutOver bool, err error) {
 	if err == nil && target.Loading {
 		return false, m.fence(ctx, shardapi.Open, 0)
 	}
-	return target.Load == livecopy.SplitLoad, err
+	return target.Load == shardapi.SplitLoad, err
 }
 
 // Reopen ends the load again, in a new shard that was recovered from a log before its opening. The Mover's own cluster file
@@ -229,7 +229,7 @@ func (m *Mover) Purge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opened := target.Load == livecopy.SplitLoad
+	opened := target.Load == shardapi.SplitLoad
 	if !opened { // it may have been recovered empty, and then only the old shard shows that there was a cutover
 		if opened, err = m.fenced(ctx); !opened && err == nil {
 			opened, err = m.Purged(ctx)

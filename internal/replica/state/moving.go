@@ -106,6 +106,11 @@ func (m *moves) beginLoad(name string) shardapi.Code {
 	return shardapi.OK
 }
 
+// AwaitSplit begins the load in the store with which a split's shard is founded, so that none of its logs can pass for that of an open, empty shard.
+func (s *Store) AwaitSplit() error {
+	return s.change(func() { s.moves.beginLoad(shardapi.SplitLoad) })
+}
+
 // load writes a batch as one revision of the shard's own, which no client will
 // ever see. So snapshots, replicas' hashes and compaction work as at any time.
 func (m *moves) load(body []byte) shardapi.Code {

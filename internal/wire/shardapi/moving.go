@@ -36,6 +36,9 @@ func ReadFence(r *codec.Reader) Fence {
 	return Fence{Keys: KeyRange{Start: r.Bytes(), End: r.Bytes()}, Level: FenceLevel(r.Byte())}
 }
 
+// SplitLoad names the load of every split. An import names its own after its etcds.
+const SplitLoad = "split"
+
 // A MoveState is what keeps clients out of a shard: the load and fences of a move of keys, and any alarms.
 type MoveState struct {
 	Load       string // the name of the shard's load, if it has had one
