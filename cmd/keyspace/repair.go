@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -57,35 +59,33 @@ func recoverCommand() *cobra.Command {
 		if *catalog {
 			return repair.RecoverCatalog(cmd.Context(), client, *acceptLoss, cmd.OutOrStdout())
 		}
-		client, err := client.Current(cmd.Context())
-		if err != nil {
-			return err
-		}
-		shards, err := namedShards(client.Cluster, []string{*name})
-		if err != nil {
-			return err
-		}
-		if shards[0], err = repair.AsSwitched(cmd.Context(), client, shards[0]); err != nil {
-			return err
-		}
-		restart := repair.Recover
-		if len(shards[0].Stripes) > 0 {
-			restart = repair.RecoverStriped
-		}
-		if err := restart(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout()); err != nil || !*acceptLoss {
-			return err
-		}
-		if repair.IsCatalogLost(cmd.Context(), client) { // with the same disks
-			if err := repair.RecoverCatalog(cmd.Context(), client, true, cmd.OutOrStdout()); err != nil {
+		client, err := repair.ByCatalog(cmd.Context(), client, func(current *adminapi.Client, acceptLoss bool, progress io.Writer) error {
+			shards, err := namedShards(current.Cluster, []string{*name})
+			if err != nil {
 				return err
 			}
+			return repair.RecoverShard(cmd.Context(), current, shards[0], *from, acceptLoss, progress)
+		}, *acceptLoss, cmd.OutOrStdout())
+		if err != nil || !*acceptLoss {
+			return err
 		}
-		return openRecovered(cmd, client, shards[0])
+		client = client.AsRunning(cmd.Context())
+		for _, shard := range client.Cluster.Shards {
+			// One that was split off it, and recovered before it, has waited for its keys.
+			if shard.Name == *name || shard.Split == topology.SplitOff && shard.From.Name == *name && client.DescribeShard(cmd.Context(), shard).Committing {
+				err = errors.Join(err, openRecovered(cmd, client, shard))
+			}
+		}
+		return err
 	})
 }
 
 // openRecovered is for a log that ends before a split or an import opened its shard. Only a split is known to have cut over.
 func openRecovered(cmd *cobra.Command, client *adminapi.Client, shard *topology.Shard) error {
+	shard, err := repair.AsSwitched(cmd.Context(), client, shard)
+	if err != nil {
+		return err
+	}
 	if loading, err := client.IsLoading(cmd.Context(), shard); !loading {
 		return err
 	}

@@ -38,6 +38,9 @@ func (c *Cluster) PinsOf(id string) Pins {
 // Drained reports whether the machine is marked to run nothing.
 func (m *Machine) Drained() bool { return m.runs == runsNothing }
 
+// RunsOnlyRouters reports whether the file keeps replicas off the machine.
+func (m *Machine) RunsOnlyRouters() bool { return m.runs == runsRouters }
+
 // repin gives a process other entries in a placement. Its ports for which there are none are left open.
 func (c *Cluster) repin(placement map[string]string, id string, pins Pins) {
 	for name := range c.PinsOf(id) {

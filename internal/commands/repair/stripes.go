@@ -16,19 +16,6 @@ import (
 	"example.com/keyspace.git/internal/replica"
 )
 
-// AsSwitched returns a shard with its spares for stripes, if any of those has taken over. The file says so only some seconds later.
-func AsSwitched(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (*topology.Shard, error) {
-	opened := func(s *replica.Status) bool { return s != nil && s.Opened }
-	if !slices.ContainsFunc(shard.Spares, func(spare *topology.Shard) bool { return slices.ContainsFunc(survey(ctx, client, spare), opened) }) {
-		return shard, nil
-	}
-	switched, err := client.Cluster.WithOneEdition(shard.Name, true)
-	if err != nil {
-		return nil, err
-	}
-	return switched.Shard(shard.Name), nil
-}
-
 // RecoverStriped is Recover for each group of a striped shard that is down.
 //
 // An ordering group that loses part of its log may have given out revisions that it no longer knows of, and that only some
