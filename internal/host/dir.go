@@ -9,6 +9,7 @@
 //	unconfirmed    there while the directory is new, and has joined no catalog
 //	data/ID/       one replica's files
 //	moved/ID.*/    the files of a replica that has left, until its shard proves the removal
+//	moved/kept.*/  the files of an old stripe, until every replica of the new ones has the keys
 //	logs/ID.log    one process's log; ID.stderr has what it printed as it died
 //	run/           locks, and files that the processes share
 //

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -40,26 +39,6 @@ func (s *site) setAsideLeavers(oldCopies []string) error {
 		}
 	}
 	return disk.OS().SyncDir(s.dir.path("data"))
-}
-
-// droppedPrefix marks the files of a stripe whose edition has gone. The catalog drops one only on proof, so they need no other.
-const droppedPrefix = "dropped."
-
-// setAsideEditions takes away the files of the stripes that the machine ran by an earlier file of the same lineage, and that the site's lacks.
-func (s *site) setAsideEditions(before *site) error {
-	if before.unconfirmed || before.Lineage != s.Lineage {
-		return nil
-	}
-	for _, r := range before.ownReplicas() {
-		if r.Shard.Whole == nil || s.cluster.Shard(r.Shard.Name) != nil || !r.Shard.IsSpare() && s.cluster.Shard(r.Shard.Whole.Name).Edition.Number < r.Shard.Edition.Number {
-			continue // the last only if `recover --catalog` has gone back to an older file
-		}
-		err := cmp.Or(before.forgetWitness(r.Process()), s.dir.setAsideAs(r.ID, fmt.Sprint(droppedPrefix, r.ID, ".", time.Now().UnixNano())))
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
 }
 
 // ownerOf returns the member whose log is in a folder. The shard is nil if that holds no log of this cluster.
