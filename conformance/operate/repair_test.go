@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -121,13 +122,23 @@ func TestRecoverRunsNoWriteThatAReadHasSettled(t *testing.T) {
 	client := c.Dial(nil, c.Endpoints("")[0])
 	put(t, client, "/k", "v")
 	put(t, client, "/untouched", "v")
-	recoverFromIt := strand(t, c, client, clientv3.OpDelete("/k"))
+	const end = "/k-stranded"
+	recoverFromIt := strand(t, c, client, clientv3.OpDelete("/k", clientv3.WithRange(end)))
+	logs, _ := filepath.Glob(filepath.Join(c.Dir, "data", "default-*", "*")) // the pattern is sound
+	stranded := slices.ContainsFunc(logs, func(name string) bool {
+		content, _ := os.ReadFile(name) // a running replica may have removed it
+		return strings.Contains(string(content), end)
+	})
 	expect(t, client, "/k", "v")
 	recoverFromIt()
 	expect(t, client, "/untouched", "v")
+	if !stranded { // the leader had resigned before the delete came
+		expect(t, client, "/k", "v")
+		return
+	}
 	var ran error
-	if len(list(t, client, "/k").Kvs) == 0 { // unless the leader had resigned before the delete came
+	if len(list(t, client, "/k").Kvs) == 0 {
 		ran = errors.New("the delete ran after a read had found its key")
 	}
-	knownbug.MayShow(t, "a recovery runs a write that only the lost replicas knew to be settled", ran)
+	knownbug.Shows(t, "a recovery runs a write that only the lost replicas knew to be settled", ran)
 }
