@@ -39,7 +39,12 @@ func TestRecoverDoesNotForkAShardThatHasMovedOn(t *testing.T) {
 // c misses the end of a change of stripes, and a is away for the recovery.
 func TestAMachineThatReturnsDoesNotUndoARecovery(t *testing.T) {
 	t.Parallel()
-	f := foundStriped(t, 1)
+	f := newFleet(t)
+	f.edit(small, "shards: [{name: default, stripes: 1}]\nlanes: [{name: main, unified: true, routers: 3}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
 	client := f.Dial(nil, f.waitReady().Endpoints...)
 	put(t, client, "old", "v")
 	release := f.holdSwitch(client, 2)

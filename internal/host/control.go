@@ -19,6 +19,7 @@ import (
 //	GET  /rules           the admission rules in force here
 //	POST /restart?id=     stop one process and start it again
 //	POST /vouch?id=       start a shard's only replica, on an operator's word for its disk
+//	GET  /old-stripes     the file of ?shard='s stripes in ?edition=, if one of them is kept here
 //	GET  /connections     who is connected to the routers here
 //	GET  /restoration     which backup founded this directory, and which shards wait for others
 //	POST /backed-up       note the time of a backup
@@ -36,6 +37,7 @@ func (l *Local) serveControl() error {
 	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.rulesInForce(), nil }))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /vouch", l.control(l.vouchForLoner))
+	routes.Handle("GET /old-stripes", adminserver.Answer(l.showOldStripes))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
 	routes.Handle("GET "+restorationPath, adminserver.Answer(l.showRestoration))
 	routes.Handle("POST /backed-up", adminserver.Answer(func(*http.Request) (any, error) { return nil, home.writeFile(home.path(backupMark), nil) }))

@@ -6,15 +6,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -81,6 +85,9 @@ func (s *site) keep(r *topology.Replica) error {
 
 // keptIn reports whether a folder has an old stripe of the site's lineage.
 func (s *site) keptIn(folder string) (kept keptStripe, ok bool) {
+	if !strings.HasPrefix(filepath.Base(folder), keptPrefix) { // one that was brought back still has its label
+		return kept, false
+	}
 	label, err := os.ReadFile(filepath.Join(folder, keptLabel))
 	ok = err == nil && json.Unmarshal(label, &kept) == nil && kept.Lineage == s.Lineage && s.cluster.Shard(kept.Shard) != nil
 	return kept, ok
@@ -111,4 +118,44 @@ func hasSwitched(ctx context.Context, client *adminapi.Client, r *topology.Repli
 	var s replica.Status
 	err := client.Get(ctx, r.AdminAddress, "/status", &s)
 	return err == nil && s.ID == r.ID && s.Intact && s.Current() && (s.Opened || r.Shard.Whole == nil && s.Edition == r.Shard.Edition.Number), err
+}
+
+// keptStripes returns the old stripes of the site's lineage, by their folders.
+func (s *site) keptStripes() (map[string]keptStripe, error) {
+	all := map[string]keptStripe{}
+	for _, root := range []string{s.dir.path("moved"), s.dir.path("data")} {
+		entries, err := os.ReadDir(root)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			folder := filepath.Join(root, entry.Name())
+			if kept, ok := s.keptIn(folder); ok {
+				all[folder] = kept
+			}
+		}
+	}
+	return all, nil
+}
+
+// bringBackStripes returns their files to the old stripes that a recovery has put back in the site's file.
+func (s *site) bringBackStripes() error {
+	all, err := s.keptStripes()
+	for folder, kept := range all {
+		if r := s.replica(kept.ID); r != nil && r.RaftID == kept.Member {
+			err = cmp.Or(err, os.Rename(folder, s.dir.dataDir(r.ID)), disk.OS().SyncDir(s.dir.path("data")))
+		}
+	}
+	return err
+}
+
+// showOldStripes answers with a cluster file that has the stripes of ?shard= in ?edition=, if the machine has kept one of them.
+func (l *Local) showOldStripes(r *http.Request) (any, error) {
+	all, err := l.standing.Load().site.keptStripes()
+	for _, kept := range all {
+		if kept.Shard == r.FormValue("shard") && strconv.FormatUint(kept.Edition, 10) == r.FormValue("edition") {
+			return kept.File, nil
+		}
+	}
+	return nil, cmp.Or(err, errors.New("this machine has kept no such stripe"))
 }

@@ -120,15 +120,20 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	}
 	unfounded, staying, oldCopies := next.unfoundedGroups(ctx, l.client, &l.site), next.processes(), l.outgrownIn(next.cluster)
 	moved := l.Revision > 0 && l.Lineage != next.Lineage
+	reverted := topology.Change{From: l.cluster, To: next.cluster}.Reverted()
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
 		// Other machines may have been away too, so only the controller restarts a replica that serves.
-		due := !isReplica(m) && (moved || missed && NeedsRestart(l.cluster, next.cluster, m))
+		due := !isReplica(m) && (moved || (missed || reverted != nil) && NeedsRestart(l.cluster, next.cluster, m)) ||
+			isReplica(m) && slices.Contains(reverted, m.Shard.Name)
 		return slices.ContainsFunc(staying, func(p topology.Process) bool { return p.ID == m.ID && p.Member == m.Member }) && !due && !slices.Contains(oldCopies, m.ID)
 	}))
 	if err := next.setAsideLeavers(oldCopies); err != nil {
 		return err
 	}
 	if err := next.setAsideEditions(&l.site); err != nil {
+		return err
+	}
+	if err := next.bringBackStripes(); err != nil {
 		return err
 	}
 	if err := next.foundNewGroups(unfounded); err != nil {

@@ -47,6 +47,11 @@ type Status struct {
 	Opened bool `json:"opened,omitempty"`
 	// Edition is, in an ordering group, the number of the one that serves.
 	Edition uint64 `json:"edition,omitempty"`
+	// Unstriped says that its state is that of a shard without stripes, and Retired that of a stripe which has handed its keys over.
+	Unstriped bool `json:"unstriped,omitempty"`
+	Retired   bool `json:"retired,omitempty"`
+	// Replaying says that its state has yet to reach what its log knew to be committed when it was opened.
+	Replaying bool `json:"replaying,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
 	Disowned bool `json:"disowned,omitempty"`
 	// ForgottenDelete is the revision of the last range delete that a stripe could not tell the others of.
@@ -196,7 +201,8 @@ func (p *process) status() Status {
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes, s.Archived = stats.CompactRevision, c.log.Sizes().Snapshot, p.metrics.archived.Load()
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
-	s.Origin = c.log.Standing().Origin
+	s.Origin, s.Replaying = c.log.Standing().Origin, !c.hasReplayed(node.Applied.Index)
+	s.Unstriped = c.self.Shard.Whole == nil && stats.Edition.Stripes == 0
 	if gap := c.log.Gap(); gap.After != 0 {
 		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true
 	}
@@ -205,7 +211,7 @@ func (p *process) status() Status {
 		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete
 		s.Unordered = c.unordered()
 		place, mirrors := p.Mirror()
-		s.Mirror, s.Opened = mirrors, !mirrors && place.Steps > 0
+		s.Mirror, s.Opened, s.Retired = mirrors, !mirrors && place.Steps > 0, p.Retired()
 	}
 	s.ClusterVersion, s.Edition = max(stats.Version, c.versions.least()), stats.Edition.Number
 	switch {

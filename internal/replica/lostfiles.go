@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,11 +20,10 @@ import (
 // mendTries may fail, as when files are still being removed.
 const mendTries = 3
 
-// replayed reports whether the state has all that the log knew to be committed when it was opened, as far as any gap.
 func (s *saver) replayed() (done bool) {
-	to := min(s.replayTo, cmp.Or(s.log.Gap().After, s.replayTo))
-	s.drive(func(n *consensus.Node) { done = n.Status().Applied.Index >= to })
-	return done
+	var applied uint64
+	s.drive(func(n *consensus.Node) { applied, done = n.Status().Applied.Index, true })
+	return done && s.hasReplayed(applied)
 }
 
 // mendFiles replaces the files with a snapshot of the state, while the replica serves.

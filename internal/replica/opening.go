@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -38,4 +39,9 @@ func (o *opening) await(timer <-chan time.Time) bool {
 
 func (o *opening) use(store *state.Store) {
 	o.store.Store(store)
+}
+
+// hasReplayed reports whether a state at an index has all that the log knew to be committed when it was opened, as far as any gap.
+func (o *opening) hasReplayed(applied uint64) bool {
+	return applied >= min(o.replayTo, cmp.Or(o.log.Gap().After, o.replayTo))
 }

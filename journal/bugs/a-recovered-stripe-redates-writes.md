@@ -1,6 +1,6 @@
 # A recovered stripe gives its last writes new revisions
 
-**Fixed for a survivor that has missed nothing, and otherwise open. Found by** an independent test of the operator's tools.
+**Fixed unless the ordering group is recovered too. Found by** an independent test of the operator's tools.
 
 **How it showed.** A stripe's replica is killed just after it has acknowledged a Lock, the other two disks are lost, and `recover` uses it. With real processes the holder's key went from create revision 6 to 9, past a waiter's 7.
 Killed 2 s later, it kept its revision. That run's waiter had given up, so two holders at once were not seen, but they follow from the order.
@@ -20,17 +20,25 @@ An old revision on another value would let a swap pass wrongly, which is worse t
 | Of a survivor that has not followed a directive of the ledger's epoch | Two recoveries can give the same term to different entries |
 | All, if the ordering group is recovered too | Its survivor's last directives may never have been committed, and a later leader may have given other revisions |
 
-**What is left, and why no rule for the recovery mends it.** The queue lets go of a directive once a majority of the stripe has logged it, so the case that was first seen remains if the peers ran on.
+**What that left, and why no rule for the recovery alone mends it.** The queue lets go of a directive once a majority of the stripe has logged it, so the case that was first seen remains if the peers ran on.
 `TestTwoOrdersOfALocksKeysLeaveTheSameDisks` plays two histories. Three stripes each hold one write, and the third's is refused. They report in one order or the reverse, so key `a` gets revision 2 or 4, and `b` gets 3.
 Afterwards the survivor's snapshot, the other stripes' and the ordering group's have the same bytes in both. Once logs are cut, nothing else is left, yet `a` holds the lock in one history and waits in the other.
 
 **Tried, and not kept: a longer record.** Keeping the queue until every replica has logged it makes the marked test pass. But with one replica away it grows with every commit, and it broke both tests of the ordering group's bounds
-(`TestLongRangeDeletesDoNotPileUp`, `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`). A separate list with a limit was not built. It would add work to every report and a record to snapshots, and only narrow the case:
+(`TestLongRangeDeletesDoNotPileUp`, `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`). A separate list with a limit was not built at first. It seemed that it would add work to every report and a record to snapshots, and only narrow the case:
 at about 23 bytes for a directive, 8 MiB covers some 360,000 commits. No record helps when the ordering group's survivor has missed the directive too, since no disk then has the revision.
 A survivor that is behind may also lack the holder's key outright, with the same outcome.
 
-**Tests.** `TestARecoveredStripeKeepsTheRevisionsThatItsPeersHadNotLogged`, and with real processes `TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite`. `TestARecoveredStripeKeepsTheOrderOfALocksKeys` is marked, for what is left.
+**The second fix: a trail.** The wrong guess was that such a list must keep the newest directives. A replica that dies holds only entries from just after the last directive that it logged, so it needs the oldest.
+From cluster version 10 a ledger keeps the directives that have left its queue and that some replica lacks, and stops adding at 64 KiB (`trail.go`). `followable` reads those before the queue.
+The two histories above then leave different disks. That test still runs at version 9, where it holds.
+
+**Still open.** If the ordering group is recovered too, its survivor's directives may never have been committed, so they are not followed. And a trail that one absent replica has filled has no room for a second that goes later.
+With three replicas that needs the first to be back in the majority before it is known to have the whole log; with five, two may simply be down.
+
+**Tests.** `TestARecoveredStripeKeepsTheRevisionsThatItsPeersHadNotLogged`, and with real processes `TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite`. `TestARecoveredStripeKeepsTheOrderOfALocksKeys` and `TestATrailEndsOnceEveryReplicaHasIt` cover the trail.
+`TestALocksKeysKeepTheirOrderIfTheOrderingGroupIsRecoveredToo` is marked, for what is left.
 A throwaway test played 1,500 random histories under both rules, with repeated recoveries, deposed leaders, exclusions, leases and range deletes. No key ever had two values at one revision.
 Four ended with other keys. In those the stripe now had a range delete as it was first issued, so it could pass that on when the ordering group was recovered later.
 
-**Cost.** One byte in a claim. Nothing changes outside a recovery.
+**Cost.** One byte in a claim. The trail encodes each directive once more, and adds a snapshot record of up to 64 KiB for each stripe, or one directive more. Its time was not measured.

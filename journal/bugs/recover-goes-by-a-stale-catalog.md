@@ -16,6 +16,8 @@ The operator starts them, or gives the word that they stay off by `recover --cat
 That left one way back. The recovered file can be from the middle of a change of stripes, and one returning replica of the new stripes has opened.
 It wins their election, and its report makes the ordering group take up that edition. So a recovery of the ordering group calls the change off, if a replica of the new stripes is missing.
 
+I first judged that before the recovery. An older test then had its change called off, since its replicas were still starting.
+
 **Not chosen.** Always asking for `recover --catalog` is simpler, but adds a step to the commonest recovery: one machine of three dead, and one wiped.
 
 **Tests.** `TestRecoverDoesNotForkAShardThatHasMovedOn`, `TestAMachineThatReturnsDoesNotUndoARecovery`.

@@ -135,6 +135,8 @@ type Request struct {
 	Cap *quota.Cap `json:"cap,omitempty"`
 	// Brake is likewise set or released.
 	Brake *Brake `json:"brake,omitempty"`
+	// Revert is no operation either. Only a recovery asks for it.
+	Revert *Reversion `json:"revert,omitempty"`
 }
 
 // Progress is what the leader has seen of the operation. A new leader begins it anew.
@@ -144,4 +146,11 @@ type Progress struct {
 	Waiting   string   `json:"waiting,omitempty"`
 	// Blocked says that nothing advances until a machine or replica is back, or the operator changes the target.
 	Blocked bool `json:"blocked,omitempty"`
+}
+
+// A Reversion takes a shard back to an earlier edition of its stripes.
+type Reversion struct {
+	Shard   string `json:"shard"`
+	Edition uint64 `json:"edition"`
+	File    string `json:"file,omitempty"` // an earlier cluster file that has those stripes, unless the shard had none
 }

@@ -24,6 +24,8 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return next, err
 	case request.Brake != nil:
 		return next, setBrake(&next.Healing, file, *request.Brake, now)
+	case request.Revert != nil:
+		return revert(next, file, *request.Revert)
 	case request.Rules != nil && request.Rules.Equal(file.Admission):
 		return nil, nil
 	case request.Rules != nil:

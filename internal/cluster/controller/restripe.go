@@ -82,8 +82,7 @@ func (r *round) dropEdition(shard *topology.Shard, switched bool) {
 		return
 	}
 	next, stripes := r.Next, len(r.File.Shard(shard.Name).KeyGroups())
-	next.Moving = slices.DeleteFunc(slices.Clone(next.Moving), func(name string) bool { return r.File.Shard(name) == nil })
-	maps.DeleteFunc(next.Healing.Homes, func(id string, _ map[string]string) bool { return r.File.WantedOn(id) == "" })
+	forgetDropped(next, r.File)
 	if r.Step = fmt.Sprintf("%s has switched to `stripes: %d`", shard.Name, stripes); !switched {
 		r.Step = fmt.Sprintf("%s keeps `stripes: %d`", shard.Name, stripes)
 	}
@@ -94,4 +93,10 @@ func (r *round) dropEdition(shard *topology.Shard, switched bool) {
 	default:
 		op.Begun = next.Revision // so its routers restart once more, and forget the other edition
 	}
+}
+
+// forgetDropped takes the stripes that a file no longer has out of a state.
+func forgetDropped(next *catalog.State, file *topology.Cluster) {
+	next.Moving = slices.DeleteFunc(slices.Clone(next.Moving), func(name string) bool { return file.Shard(name) == nil })
+	maps.DeleteFunc(next.Healing.Homes, func(id string, _ map[string]string) bool { return file.WantedOn(id) == "" })
 }

@@ -2,14 +2,17 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 // AsSwitched returns a shard with its spares for stripes, if any of those has taken over. The file says so only some seconds later.
@@ -25,11 +28,15 @@ func AsSwitched(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	return switched.Shard(shard.Name), nil
 }
 
-// isSwitchInDoubt reports whether a shard's log may have lost a switch to spares that a missing replica has seen.
+// isSwitchInDoubt reports whether a shard's log has been recovered since a time, and may have lost a switch that a missing replica of the spares has seen.
 // If that one returned, its stripes would take over again, without the writes that came after the recovery.
-func isSwitchInDoubt(ctx context.Context, client *adminapi.Client, shard *topology.Shard) bool {
-	return slices.ContainsFunc(shard.Spares, func(spare *topology.Shard) bool { return slices.Contains(survey(ctx, client, spare), nil) }) &&
-		!leads(ctx, client, shard, leadsWell)
+func isSwitchInDoubt(ctx context.Context, client *adminapi.Client, shard *topology.Shard, since time.Time) bool {
+	mayHaveOpened := func(spare *topology.Shard) bool {
+		return slices.ContainsFunc(survey(ctx, client, spare), func(s *replica.Status) bool { return s == nil || s.Opened })
+	}
+	return slices.ContainsFunc(shard.Spares, mayHaveOpened) && leads(ctx, client, shard, func(s *replica.Status) bool {
+		return s.Epoch >= uint64(since.Unix()) && s.Edition == shard.Edition.Number
+	})
 }
 
 // callOff ends a shard's change of stripes, and returns once the catalog has only one edition of them.
@@ -68,4 +75,34 @@ func requestCallOff(ctx context.Context, client *adminapi.Client, shard string) 
 		Operation: adminapi.NewOperation(catalog.Apply, "recover --shard "+shard), File: string(text), Healed: leader.State.Healing.Moves(),
 	})
 	return err
+}
+
+// finishSwitch recovers the new stripes that are down after their shard has switched to them, and that have yet to take over their keys.
+// The old stripes run until they have, so they can still fetch the last changes.
+func finishSwitch(ctx context.Context, client *adminapi.Client, shard *topology.Shard, acceptLoss bool, progress io.Writer) error {
+	if shard.Spares == nil || !leads(ctx, client, shard, func(s *replica.Status) bool {
+		return s.Edition == shard.Spares[0].Edition.Number && s.ClusterVersion >= state.RecoversMirrors
+	}) {
+		return nil
+	}
+	switched, err := client.Cluster.WithOneEdition(shard.Name, true)
+	if err != nil {
+		return err
+	}
+	return eachStripe(switched.Shard(shard.Name), progress, func(spare *topology.Shard, progress io.Writer) error {
+		if logs, ok := loadedLogs(ctx, client, spare); !ok || !onlyMirrors(logs) || leads(ctx, client, spare, leadsWell) {
+			return nil
+		}
+		if err := recoverVetted(ctx, electWithin, client, spare, "", acceptLoss, progress, func(*replica.Status) error { return nil }); err != nil {
+			return err
+		}
+		if !soon(ctx, func() bool { return leads(ctx, client, spare, func(s *replica.Status) bool { return s.Opened }) }) {
+			return errors.New("it runs again, and has yet to fetch its keys from the old stripes: see `keyspace status`. If it was too far behind for that, restore a backup")
+		}
+		return nil
+	})
+}
+
+func onlyMirrors(logs []*replica.Status) bool {
+	return !slices.ContainsFunc(logs, func(s *replica.Status) bool { return !s.Mirror })
 }

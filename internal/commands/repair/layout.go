@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -86,16 +87,24 @@ func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State) err
 }
 
 // RecoverShard restarts those of a shard's groups that are down, or the one stripe that it is given.
-func RecoverShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
-	shard, err := AsSwitched(ctx, client, shard)
-	if err != nil {
+func RecoverShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) (err error) {
+	if to := findReversion(ctx, client, shard); to != nil {
+		if client, err = revert(ctx, client, *to, acceptLoss, progress); err != nil {
+			return err
+		}
+		shard = client.Cluster.Shard(shard.Name)
+	}
+	if err := finishSwitch(ctx, client, shard, acceptLoss, progress); err != nil {
 		return err
 	}
-	restart, inDoubt := Recover, isSwitchInDoubt(ctx, client, shard)
+	if shard, err = AsSwitched(ctx, client, shard); err != nil {
+		return err
+	}
+	restart, began := Recover, time.Now()
 	if len(shard.Stripes) > 0 {
 		restart = RecoverStriped
 	}
-	if err := restart(ctx, client, shard, from, acceptLoss, progress); err != nil || !acceptLoss || !inDoubt {
+	if err := restart(ctx, client, shard, from, acceptLoss, progress); err != nil || !acceptLoss || !isSwitchInDoubt(ctx, client, shard, began) {
 		return err
 	}
 	return callOff(ctx, client, shard, progress)

@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // This is the stripes' side of the protocol at shardapi.Edition. A mirror and a stripe that has retired get no revisions
@@ -41,6 +42,9 @@ func (p *Progress) Mirror() (place shardapi.MirrorPlace, is bool) {
 	return p.place, p.standing == mirrors
 }
 
+// Retired reports whether the stripe has handed its keys over to a later edition.
+func (p *Progress) Retired() bool { return p.standing == retired }
+
 // History returns the first and the last revision that the stripe holds.
 func (p *Progress) History() (kept, revision int64) { return p.kept, p.revision }
 
@@ -72,6 +76,16 @@ func (st *stripe) retire(d *shardapi.Directive, answerer Answerer) error {
 		return err
 	}
 	return st.runUnordered(answerer)
+}
+
+// Unretires is the cluster version from which a stripe that has retired can serve again.
+const Unretires version.Number = 10
+
+// unretire is for a stripe that begins an epoch, since the recovery may take its ordering group back to before the switch. If it does not, that group orders none of its writes.
+func (st *stripe) unretire() {
+	if st.standing == retired && st.version >= Unretires {
+		st.standing = holdsKeys
+	}
 }
 
 // refusalOfRead returns why a store of this standing does not answer a read, or OK.

@@ -58,6 +58,7 @@ type ledger struct {
 	// These outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
 	keepsPast             bool
 	deletes, leaseChanges past
+	trail                 past
 	lostThrough           uint64 // a recovery of this group may have lost some, up to this number
 	// Once its reports are dated, so are new leases, and forgottenDelete is the revision of the last that has left deletes.
 	dated           bool
@@ -181,7 +182,9 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 	if l.heardAt, l.keepsPast, l.dated, l.reporting = o.clock, !r.Unclaimed, !r.Undated, &r; r.Dozes {
 		l.heardAt += shardapi.DozeFor
 	}
-	l.forget(r.Everywhere)
+	if l.forget(r.Everywhere); o.version >= keepsTrails {
+		l.extendTrail(&r)
+	}
 	l.dropLogged(r.Logged)
 	o.payOwed(l)
 	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision && !o.feedsMirrors() {

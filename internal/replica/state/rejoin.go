@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A stripe that an operator has recovered begins an epoch, and must rejoin its ordering group. Either may hold what the
@@ -50,7 +51,7 @@ func (o *ordering) hasOrphans() bool {
 // takeClaim deals with a report from a later epoch than the ledger's. If the result is OK, the ledger is in that epoch.
 func (o *ordering) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
 	switch {
-	case l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0: // it is only being founded
+	case l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0, o.isOnlyOpening(l, &r): // the first is only being founded
 		l.epoch = r.Epoch
 		return shardapi.OK
 	case r.Unclaimed:
@@ -73,6 +74,15 @@ func (o *ordering) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
 	}
 	o.rejoinClaimants(r.Claim.KeepsLeaseTime)
 	return shardapi.OK
+}
+
+// RecoversMirrors is the cluster version from which a new stripe that has followed no directive is known to have lost none, and to know nothing of leases.
+// The entries that it ran as a mirror would otherwise pass for ones that a lost part of the ordering group's log had ordered.
+const RecoversMirrors version.Number = 10
+
+// isOnlyOpening reports whether a report is a new stripe's first, to an ordering group that has not been recovered since the switch.
+func (o *ordering) isOnlyOpening(l *ledger, r *shardapi.Report) bool {
+	return o.version >= RecoversMirrors && l.ordered.Index == 0 && !l.orphaned && r.Done == 0 && o.switchedAt != 0 && int64(o.epoch)<<epochShift <= o.switchedAt
 }
 
 // rejoinClaimants takes stripes back. They may have lost changes that clients have seen, so the whole shard drops its history, which makes clients list again.
@@ -101,7 +111,8 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 	if o.leasesWait() {
 		o.leases.renewAll(now, keepLeaseTime)
 	}
-	o.leases.learn(claimants, dropDeadEnd(claimants), now)
+	told := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return o.version >= RecoversMirrors && o.serving > 0 && l.claimed.Done == 0 })
+	o.leases.learn(told, dropDeadEnd(claimants), now)
 	var finishes []func()
 	for _, l := range claimants {
 		finishes = append(finishes, o.rejoin(l, deletes, absences, known))
@@ -275,11 +286,10 @@ func (l *ledger) inherit(old *ledger) {
 // an entry which it holds. That one may be cut short. An orphan has none, since its own may never have been committed.
 func (l *ledger) followable(waiting unrun) []shardapi.Directive {
 	r, eras := l.claimed, l.claimed.Claim.Lineage.Eras
-	first := slices.IndexFunc(l.queue, func(d shardapi.Directive) bool { return d.Number == r.Done+1 })
-	if !r.Claim.KeepsRevisions || l.orphaned || first < 0 || len(eras) == 0 || lastEra(eras).StripeEpoch != l.epoch {
+	if !r.Claim.KeepsRevisions || l.orphaned || len(eras) == 0 || lastEra(eras).StripeEpoch != l.epoch {
 		return nil
 	}
-	next, n := slices.Clone(l.queue[first:]), 0
+	next, n := l.following(r.Done), 0
 	for i, d := range next {
 		if d.Kind != shardapi.RunEntries && d.Kind != shardapi.SkipEntries {
 			continue

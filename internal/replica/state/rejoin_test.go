@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -262,32 +261,6 @@ func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The lost replicas have logged the holder's revision, so the ordering group has let go of it.
-func TestARecoveredStripeKeepsTheOrderOfALocksKeys(t *testing.T) {
-	s := newStripedShard(t, 2)
-	s.elect()
-	s.settle()
-	s.stripes[0].commit(putCommand("holder", nil, 0))
-	survivor := s.stripes[0].disk()
-	s.report(s.stripes[0])
-	s.write(1, "waiter", 0)
-	s.settle()
-	s.recoverStripe(s.stripes[0], survivor)
-	s.settle()
-	created := func(stripe int, key string) int64 {
-		_, kvs := s.stripes[stripe].page(shardapi.OpRange, &pb.RangeRequest{Key: []byte(key)})
-		if len(kvs) != 1 {
-			t.Fatalf("%s is gone", key)
-		}
-		return kvs[0].CreateRevision
-	}
-	var overtaken error
-	if holder, waiter := created(0, "holder"), created(1, "waiter"); holder > waiter {
-		overtaken = fmt.Errorf("the holder's key is from revision %d, and the waiter's from %d", holder, waiter)
-	}
-	knownbug.Shows(t, "a recovered stripe gives its last writes new revisions", overtaken)
 }
 
 func TestNoLeaseIsCalledUnknownUntilEveryStripeIsHeard(t *testing.T) {

@@ -212,7 +212,7 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	st.keep(st.held, r.Rest())
 	if epoch > s.epoch {
 		st.epochBegan = st.done
-		if err := s.change(func() { s.epoch = epoch }); err != nil {
+		if err := s.change(func() { s.epoch = epoch; st.unretire() }); err != nil {
 			return err
 		}
 	}

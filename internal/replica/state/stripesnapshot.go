@@ -44,10 +44,11 @@ const (
 	retiredLedgerRecord    // likewise
 	retiredDirectiveRecord // of the last of those; likewise
 	leaseSweepRecord       // of a stripe; likewise
+	trailRecord            // of the last ledger; since keepsTrails
 )
 
 func isStripingRecord(kind byte) bool {
-	return stripeRecord <= kind && kind <= leaseSweepRecord && kind != datedLeaseRecord
+	return stripeRecord <= kind && kind <= trailRecord && kind != datedLeaseRecord
 }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
@@ -176,6 +177,10 @@ func (l *ledger) write(out *blockWriter) {
 		out.record(pastRecord, int64(l.lostThrough))
 		out.block = codec.AppendBytes(codec.AppendBytes(out.block, l.deletes), l.leaseChanges)
 	}
+	if len(l.trail) > 0 {
+		out.record(trailRecord)
+		out.block = codec.AppendBytes(out.block, l.trail)
+	}
 	if l.claimed != nil {
 		out.record(claimRecord)
 		out.block = codec.AppendBytes(out.block, l.claimed.Append(nil))
@@ -216,7 +221,7 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		s.standing, st.edition, st.place = standing(r.Int()), shardapi.ReadEdition(r), shardapi.ReadMirrorPlace(r)
 	case kind == copiedLeaseRecord && st != nil:
 		st.copyLease(shardapi.LeaseTTL{ID: r.Int(), TTL: r.Int(), Granted: r.Int()})
-	case kind >= editionsRecord && st == nil:
+	case kind >= editionsRecord && kind <= retiredDirectiveRecord && st == nil:
 		return s.ordering.readRecord(kind, r)
 	case kind == ledgerRecord && st == nil:
 		s.ordering.ledgers = append(s.ordering.ledgers, ledger{
@@ -259,6 +264,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 	case pastRecord:
 		l.keepsPast, l.lostThrough = true, r.Uint()
 		return l.deletes.read(r) && l.leaseChanges.read(r)
+	case trailRecord:
+		return l.trail.read(r)
 	case claimRecord:
 		report, err := shardapi.ParseReport(r.Bytes())
 		l.claimed = &report
