@@ -36,7 +36,6 @@ A sound replica that falls behind the log of a leader that differs still takes i
 | A replica serves on | What it would take |
 |---|---|
 | For about a second, and for as long as the shard takes to hash | The wait above, and the same before a follower serves a revision |
-| Until the next round, if a value is spoilt as it lies in memory and is neither written nor loaded again | A checksum in each version, checked at each read. That would still miss the index, and a reply's buffer |
 | Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.

@@ -353,7 +353,7 @@ func (x *execution) put(op *etcdwire.Op) {
 		// The key was there when the request began, though the request may have deleted it since.
 		old := x.reader.Get(op.Key, mvcc.At(x.revision))
 		if op.IgnoreValue {
-			kv.Value, kv.Packed = old.Value(), old.Packed()
+			kv.Value, kv.Packed = old.KeyValue().Value, old.Packed()
 			x.work += old.Size()
 		}
 		if op.IgnoreLease {

@@ -88,12 +88,12 @@ func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
 }
 
 func keyValueOf(op *etcdwire.Op, v *mvcc.Version) etcdwire.KeyValue {
-	kv := v.KeyValue()
-	if op.KeysOnly {
-		kv.Value, kv.Packed = nil, false
-		if op.SortTarget != pb.RangeRequest_VALUE {
-			kv.Lease = 0 // etcd answers from its index, which does not know leases
-		}
+	if !op.KeysOnly {
+		return v.KeyValue()
+	}
+	kv := v.WithoutValue()
+	if op.SortTarget != pb.RangeRequest_VALUE {
+		kv.Lease = 0 // etcd answers from its index, which does not know leases
 	}
 	return kv
 }

@@ -3,8 +3,6 @@ package mvcc
 import (
 	"unsafe"
 
-	"github.com/cespare/xxhash/v2"
-
 	"example.com/keyspace.git/internal/replica/state/arena"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -31,6 +29,7 @@ type Version struct {
 	// one's span of skipSpan positions, or 0. It shortens walks down a hot key's chain.
 	skip uint32
 	seat seat // of its key in the index, until it is replaced
+	sums sums
 }
 
 // An extension holds what most versions do without. One that needs only a lease has only that.
@@ -126,22 +125,18 @@ func (v *Version) ModRevision() int64 {
 	return v.Mod
 }
 
-// KeyValue returns the version in etcd's form.
+// KeyValue returns the version in etcd's form. It panics if that is not as it was made.
 func (v *Version) KeyValue() etcdwire.KeyValue {
-	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease(), Packed: v.Packed()}
+	kv := v.WithoutValue()
+	v.stopUnless(v.valueSum() == v.sums.value)
+	kv.Value, kv.Packed = v.Value(), v.Packed()
+	return kv
 }
 
-// Hash covers all that KeyValue returns. It is 0 for nil.
-func (v *Version) Hash() uint64 {
-	if v == nil {
-		return 0
-	}
-	const odd = 0x9e3779b97f4a7c15
-	hash := xxhash.Sum64(v.data())
-	for _, field := range [...]int64{int64(v.keyLenAndFlags & (MaxKeyBytes | packed)), v.Create(), v.ModRevision(), v.Version(), v.Lease()} {
-		hash = (hash ^ hash>>32 ^ uint64(field)) * odd
-	}
-	return hash
+// WithoutValue is KeyValue for a reader of keys.
+func (v *Version) WithoutValue() etcdwire.KeyValue {
+	v.stopUnless(v.keySum() == v.sums.key)
+	return etcdwire.KeyValue{Key: v.Key(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease()}
 }
 
 type versions struct {
@@ -183,6 +178,7 @@ func (vs *versions) add(kv *etcdwire.KeyValue, revision int64) (arena.Ref, *Vers
 		v.mark(packed)
 		vs.countUse(v, 1)
 	}
+	v.sums = sums{v.keySum(), v.valueSum()}
 	return ref, v
 }
 

@@ -1,0 +1,38 @@
+package mvcc
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// sums are a version's checksums, taken when it was made. They are apart so that a read of keys need not touch the values.
+type sums struct{ key, value uint32 }
+
+// keySum covers all that a client is told of a version but its value.
+func (v *Version) keySum() uint32 { return uint32(v.mixFields(xxhash.Sum64(v.Key())) >> 32) }
+
+func (v *Version) valueSum() uint32 { return uint32(xxhash.Sum64(v.Value())) }
+
+// stopUnless panics over a spoilt version, so that no client, peer or file gets it. The next start loads a sound one from the disk.
+func (v *Version) stopUnless(sound bool) {
+	if !sound {
+		panic(fmt.Sprintf("a key or value of revision %d has been spoilt in memory: test this machine's memory", v.Mod))
+	}
+}
+
+// Hash covers all that KeyValue returns. It is 0 for nil.
+func (v *Version) Hash() uint64 {
+	if v == nil {
+		return 0
+	}
+	return v.mixFields(xxhash.Sum64(v.data()))
+}
+
+func (v *Version) mixFields(hash uint64) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	for _, field := range [...]int64{int64(v.keyLenAndFlags & (MaxKeyBytes | packed)), v.Create(), v.ModRevision(), v.Version(), v.Lease()} {
+		hash = (hash ^ hash>>32 ^ uint64(field)) * odd
+	}
+	return hash
+}
