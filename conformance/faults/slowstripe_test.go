@@ -2,9 +2,14 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
 	switches "example.com/keyspace.git/internal/replica/faults"
@@ -39,6 +44,15 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		soon, cancelGet := context.WithTimeout(ctx, switches.LateSyncDelay/2)
 		defer cancelGet()
 		_, err := client.Get(soon, other)
+		if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, rpctypes.ErrTimeout) && status.Code(err) != codes.DeadlineExceeded {
+			s.t.Errorf("the get was not only late: %v", err)
+		}
+		s.eventually("a get to be answered", func() bool {
+			later, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := client.Get(later, other)
+			return err == nil
+		})
 		knownbug.MayShow(s.t, "a write to a slow stripe that was given up delays gets of all stripes", err) // unless it was never sent
 	})
 }

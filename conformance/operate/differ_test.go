@@ -134,8 +134,12 @@ func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
 	foundDiffering(t, c, wrongBefore, odd)
 	run(t, c, "move-leader", odd, "--dir", c.Dir)
 	var wrong error
-	if valueAt(t, c.Client(""), 2) != "right" {
+	switch value := valueAt(t, c.Client(""), 2); value {
+	case "right":
+	case wrongBefore[0]:
 		wrong = fmt.Errorf("%s answered by its own history", odd)
+	default:
+		t.Errorf("no replica has had the value %q", value)
 	}
 	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
 }

@@ -2,10 +2,13 @@ package overload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -31,9 +34,10 @@ func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
 	var slow error
 	for range 3 {
 		began := time.Now()
-		if err := put(t, kv, "/registry/events/bank/e", 1); err != nil {
-			slow = err
-		} else if took := time.Since(began); took > 50*time.Millisecond {
+		if err := put(t, kv, "/registry/events/bank/e", 1); !errors.Is(err, rpctypes.ErrTimeout) { // which is a long wait
+			check(t, err)
+		}
+		if took := time.Since(began); took > 50*time.Millisecond {
 			slow = fmt.Errorf("a quiet put took %v", took)
 		}
 	}
