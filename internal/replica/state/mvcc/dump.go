@@ -13,7 +13,12 @@ func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int
 	if !r.attach() {
 		return
 	}
-	d := dump{Reader: r, compacted: compacted, revision: revision, origin: r.db.positionOf(compacted) - 1, yield: yield}
+	d := dump{Reader: r, compacted: compacted, revision: revision, origin: r.db.positionOf(compacted) - 1}
+	d.yield = func(v *Version, rank int64) {
+		v.verifyKey()
+		v.verifyValue()
+		yield(v, rank)
+	}
 	var keys shardapi.KeyRange
 	var newest []arena.Ref
 	for want := AheadKeys; r.attach(); {

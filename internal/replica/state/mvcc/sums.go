@@ -14,6 +14,9 @@ func (v *Version) keySum() uint32 { return uint32(v.mixFields(xxhash.Sum64(v.Key
 
 func (v *Version) valueSum() uint32 { return uint32(xxhash.Sum64(v.Value())) }
 
+func (v *Version) verifyKey()   { v.stopUnless(v.keySum() == v.sums.key) }
+func (v *Version) verifyValue() { v.stopUnless(v.valueSum() == v.sums.value) }
+
 // stopUnless panics over a spoilt version, so that no client, peer or file gets it. The next start loads a sound one from the disk.
 func (v *Version) stopUnless(sound bool) {
 	if !sound {

@@ -128,14 +128,14 @@ func (v *Version) ModRevision() int64 {
 // KeyValue returns the version in etcd's form. It panics if that is not as it was made.
 func (v *Version) KeyValue() etcdwire.KeyValue {
 	kv := v.WithoutValue()
-	v.stopUnless(v.valueSum() == v.sums.value)
+	v.verifyValue()
 	kv.Value, kv.Packed = v.Value(), v.Packed()
 	return kv
 }
 
 // WithoutValue is KeyValue for a reader of keys.
 func (v *Version) WithoutValue() etcdwire.KeyValue {
-	v.stopUnless(v.keySum() == v.sums.key)
+	v.verifyKey()
 	return etcdwire.KeyValue{Key: v.Key(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease()}
 }
 
