@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const leasedEvent = "/registry/events/ns/leased"
@@ -112,7 +111,7 @@ func TestARevokeDeletesNoKeyUnderTheCorruptAlarm(t *testing.T) {
 		id := leaseWith(t, client, key)
 		_, err := changeAlarm(t, cluster.Client(holder), pb.AlarmRequest_ACTIVATE, pb.AlarmType_CORRUPT, 1)
 		must(t, err)
-		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 			t.Fatalf("revoking a lease with a key in %s: %v", holder, err)
 		}
 		if get(t, client, key, clientv3.WithPrefix()).Count != 1 {
@@ -130,7 +129,7 @@ func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 func TestReadersDoNotStarveAFarClientsFirstRevokeOverClasses(t *testing.T) {
 	t.Parallel()
 	err := revokeBesideReaders(t, "{name: events, replicas: 1}, {name: pods, replicas: 1}", 1300*time.Millisecond, eventKey, podKey)
-	knownbug.MayShow(t, "a far client's Revoke times out on a machine that is short of CPU", err)
+	must(t, err)
 }
 
 // revokeBesideReaders returns the outcome of a new connection's Revoke of a lease with some keys, which are read meanwhile.
@@ -168,7 +167,7 @@ func revokeBesideReaders(t *testing.T, shards string, ping time.Duration, keys .
 	return err
 }
 
-func TestARevokeThatMissesAShardTimesOutAndCanBeRepeated(t *testing.T) {
+func TestARevokeThatCannotReachAKeyIsNotApplied(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: loneShards, Args: []string{"--no-restart"}})
 	client := cluster.Client("")
@@ -177,18 +176,18 @@ func TestARevokeThatMissesAShardTimesOutAndCanBeRepeated(t *testing.T) {
 	put(t, client, defaultKey, "", clientv3.WithLease(id))
 	cluster.Kill("pods-1")
 	for range 2 {
-		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 			t.Fatalf("a revoke whose key cannot be deleted: %v", err)
 		}
 	}
-	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL != -1 || get(t, client, nodeKey).Count+get(t, client, defaultKey).Count > 0 {
-		t.Fatalf("the lease or its keys are left in shards that are up: %v, %v", left, err)
+	if get(t, client, nodeKey).Count+get(t, client, defaultKey).Count != 2 {
+		t.Fatal("a revoke that was refused has deleted keys")
 	}
 	must(t, revokeOnce(within(t), client, unshared))
 	cluster.Restart("pods-1")
 	cluster.WaitReady()
 	get(t, client, podKey) // the router has found it again
-	if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || get(t, client, podKey).Count > 0 {
+	if err := revokeOnce(within(t), client, id); err != nil || get(t, client, podKey).Count+get(t, client, nodeKey).Count+get(t, client, defaultKey).Count > 0 {
 		t.Errorf("the last revoke gave %v, or left the key", err)
 	}
 }

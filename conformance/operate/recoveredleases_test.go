@@ -20,7 +20,6 @@ import (
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -456,6 +455,7 @@ func TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere(t *testing.T)
 	check(t, c.grant(patient(t), searched))
 	check(t, c.grant(patient(t), other))
 	c = c.restored(config)
+	c.WaitFor("the leader to search for parts", func(adminapi.Status) bool { return !c.part("default", other).Unlisted })
 	c.expectListed(searched, 0)
 	c.Kill("pods-1")
 	check(t, c.revoke(patient(t), searched))
@@ -487,7 +487,7 @@ func TestKeepAlivesReachAPartWhoseRecordARecoveryHasLost(t *testing.T) {
 	c.recoverFromBehind("default")
 	c.WaitFor("the part to age", func(adminapi.Status) bool { return c.part("leases", id).Left < time.Hour-3*time.Second })
 	aged := c.part("leases", id).Left
-	c.WaitFor("a keep-alive to renew the part", func(adminapi.Status) bool { // one passes over a shard that is slow
+	c.WaitFor("a keep-alive to renew the part", func(adminapi.Status) bool {
 		_, err := c.client.KeepAliveOnce(patient(t), id)
 		check(t, err)
 		return c.part("leases", id).Left > aged
@@ -505,11 +505,39 @@ func TestAKeepAliveFailsIfItMissesAPartWhoseRecordARecoveryHasLost(t *testing.T)
 	put(t, c.client, "served", "again")
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	var confirmed error
 	if renewed, err := c.client.KeepAliveOnce(ctx, id); err == nil {
-		confirmed = fmt.Errorf("it promised %d s for a key whose shard is down", renewed.TTL)
+		t.Errorf("it promised %d s for a key whose shard is down", renewed.TTL)
 	}
-	knownbug.Shows(t, "after a recovery, a keep-alive succeeds though it misses a shard with the lease's keys", confirmed)
+}
+
+func TestALeaseThatStripesGiveBackIsNotEndedByAnEarlierGrantsPart(t *testing.T) {
+	const seen, missed = 7, 8 // the survivor has the first grant of one, and neither grant of the other
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: default, stripes: 2}]")
+	useBriefly := func(id clientv3.LeaseID) {
+		_, err := clientv3.RetryLeaseClient(c.client).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: int64(id), TTL: 6})
+		check(t, err)
+		check(t, c.put(patient(t), "old", id))
+		c.WaitFor("the lease to expire", func(adminapi.Status) bool {
+			return c.part("leases", id).Kind == shardapi.NoLease && c.part("default", id).Kind == shardapi.NoLease
+		})
+	}
+	useBriefly(seen)
+	c.leaveBehind("default")
+	list(t, c.client, "/in/default") // the router knows the leaders
+	useBriefly(missed)
+	for _, id := range []clientv3.LeaseID{seen, missed} {
+		check(t, c.grant(patient(t), id))
+		c.putKey(fmt.Sprint("/in/default/", id), id)
+		c.putKey(fmt.Sprint("/registry/pods/ns/", id), id)
+	}
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default")
+	for _, id := range []clientv3.LeaseID{seen, missed} {
+		_, err := c.client.KeepAliveOnce(patient(t), id)
+		check(t, err)
+		check(t, c.put(patient(t), "new", id))
+		c.expectListed(id, 3)
+	}
 }
 
 // part returns what no client can see without waiting for it: the timer that a shard has for a lease's keys.

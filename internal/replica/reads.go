@@ -135,8 +135,8 @@ func (r *reader) startAfterWrites(group []question) {
 	})
 }
 
-// start answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.
-func (r *reader) start(q question, allowed bool) {
+// startSettled answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.
+func (r *reader) startSettled(q question, allowed bool) {
 	switch {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})

@@ -29,6 +29,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -59,9 +60,9 @@ type Options struct {
 	Log             *slog.Logger
 	Admin           *http.ServeMux
 	Metrics         prometheus.Registerer
-	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
-	// the replica leads a shard that has untimed parts of leases.
-	Beside func(ctx context.Context, leadsUntimed func() bool)
+	// Beside, unless it is nil, runs for as long as the replica. It can ask what the replica
+	// has to do for TTL leases, which is nothing unless it leads.
+	Beside func(ctx context.Context, chores func() shardapi.LeaseChores)
 	// AdmitCaller, unless it is nil, can refuse a router by the names in its Hello and its certificate, or hang up on it later. It must not block.
 	AdmitCaller func(name, certificate string, hangUp func()) (release func(), err error)
 }
@@ -110,7 +111,7 @@ func (p *process) run(ctx context.Context) error {
 	}
 	go p.accept(listener)
 	if p.Beside != nil {
-		go p.Beside(ctx, p.leadsUntimed)
+		go p.Beside(ctx, p.leaseChores)
 	}
 
 	stopped := make(chan error, 1)
@@ -168,16 +169,6 @@ func identity(cluster *topology.Cluster, self *topology.Replica) wal.Identity {
 }
 
 func members(shard *topology.Shard) []uint64 { return roster.IDs(shard.Listed()) }
-
-func (p *process) leadsUntimed() bool {
-	c := p.core.Load()
-	if c == nil || !c.store.Load().Stats().UntimedParts {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.role.serving
-}
 
 // now reads the process's monotonic clock.
 func (p *process) now() time.Duration { return time.Since(p.started) }

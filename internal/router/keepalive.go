@@ -74,7 +74,7 @@ func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFact
 	defer cancel()
 	if reply.Code == shardapi.LeaseChanged { // the client is restricted, and is not known to have granted the lease
 		_, err := p.checkLease(ctx, r.claim.ticket, trust.Identity(r.stream.Peer().TLS), access.Put, r.id)
-		if reply = (shardapi.Reply{Code: notInDoubt(err).code}); err == nil {
+		if reply = (shardapi.Reply{Code: p.home.notInDoubt(err).code}); err == nil {
 			reply = p.home.client.Do(ctx, shardapi.OpLeaseKeepAlive, leaseparts.AskingFacts(encodeInts(r.id)), r.claim.ticket)
 		}
 	}

@@ -58,7 +58,7 @@ func (c claim) grantDrawnID(call *rpc.Call, id int64, grant []byte) {
 	ctx, cancel := context.WithDeadline(call.Context(), c.limit())
 	defer cancel()
 	if err := c.shard.leases().FreeEverywhere(ctx, id); err != nil {
-		c.fail(call, notInDoubt(err))
+		c.fail(call, c.shard.notInDoubt(err))
 	} else {
 		submit(call, c, shardapi.OpLeaseGrant, grant, nil)
 	}
@@ -82,7 +82,8 @@ func (w *write) grantAgain() {
 		err = s.leases().Free(ctx, id)
 	}
 	if w.ungranted = err != nil; w.ungranted {
-		w.Done(shardapi.Reply{Code: notInDoubt(err).code})
+		o := s.notInDoubt(err)
+		w.Done(shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter})
 	} else {
 		w.send(w.Op, s.grantOf(w.call, ttl, id, w.claim.ticket.Flow))
 	}

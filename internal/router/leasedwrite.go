@@ -1,10 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -44,7 +47,7 @@ func (c claim) submitWithLoans(call *rpc.Call, op shardapi.Op, home *shard, leas
 		for _, id := range leases {
 			loan, err := home.leases().Join(ctx, id, c.shard.Name)
 			if err != nil && outcomeOf(err).code != shardapi.LeaseNotFound { // that lease may be in a branch that is not taken
-				c.fail(call, notInDoubt(err))
+				c.fail(call, c.shard.notInDoubt(err))
 				return
 			}
 			loans = loan.Append(loans)
@@ -66,19 +69,30 @@ func (w *write) joinAndResend() {
 			err = w.claim.shard.joinOnce(ctx, w.leaseHome, id)
 		}
 	}
-	if o := notInDoubt(err); o.code == shardapi.OK {
+	if o := w.claim.shard.notInDoubt(err); o.code == shardapi.OK {
 		w.send(w.Op, w.Body)
 	} else {
 		w.Done(shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter})
 	}
 }
 
-// notInDoubt returns the outcome of a call that has changed nothing, from that of one of its steps.
-func notInDoubt(err error) outcome {
+// notInDoubt returns the outcome of a call to s that has changed nothing, from that of one of its steps.
+func (s *shard) notInDoubt(err error) outcome {
 	if o := outcomeOf(err); o.code != shardapi.Unknown {
 		return o
 	}
-	return outcome{code: shardapi.NoLeader}
+	if step, ok := errors.AsType[leaseparts.ShardError](err); ok {
+		return outOfTime(cmp.Or(s.router.reach(step.Shard), s))
+	}
+	return outOfTime(s)
+}
+
+// outOfTime is the outcome of a call that has changed nothing, and can wait no longer for some shards.
+func outOfTime(awaited ...*shard) outcome {
+	if slices.ContainsFunc(awaited, func(s *shard) bool { return s.client.View().Leader == 0 }) {
+		return outcome{code: shardapi.NoLeader}
+	}
+	return outcome{shardapi.Refused, crowdedRetryAfter}
 }
 
 // joinOnce shares one Join among the many writes that meet a new lease together.
@@ -96,7 +110,7 @@ func (s *shard) joinOnce(ctx context.Context, home *shard, id int64) error {
 				return nil
 			}
 		case <-ctx.Done():
-			return outcome{code: shardapi.NoLeader}
+			return outOfTime(s, home)
 		}
 	}
 	return nil

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -18,21 +20,25 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	c.serve(call, func(ctx context.Context) (response, error) {
 		ctx, cancel := context.WithDeadline(ctx, c.limit())
 		defer cancel()
-		leases := p.home.leases()
-		if !p.restricts(identity, access.Delete) {
-			return p.home.respond(leases.Revoke(ctx, c.ticket, id, leaseparts.AnyGrant))
-		}
-		lease, err := p.checkLease(ctx, c.ticket, identity, access.Delete, id) // so that a client which is denied holds up no put
+		reply, err := p.revoke(ctx, c.ticket, identity, id)
 		if err != nil {
-			return response{}, notInDoubt(err)
-		}
-		reply, err := leases.RevokeChecked(ctx, c.ticket, id, lease.Grant, func() error {
-			_, err := p.checkLease(ctx, c.ticket, identity, access.Delete, id)
-			return err
-		})
-		if err != nil {
-			return response{}, notInDoubt(err)
+			return response{}, p.home.notInDoubt(err)
 		}
 		return p.home.respond(reply)
+	})
+}
+
+// revoke has revoked nothing if it returns an error.
+func (p *port) revoke(ctx context.Context, t admission.Ticket, identity string, id int64) (shardapi.Reply, error) {
+	if !p.restricts(identity, access.Delete) {
+		return p.home.leases().Revoke(ctx, t, id, leaseparts.AnyGrant)
+	}
+	lease, err := p.checkLease(ctx, t, identity, access.Delete, id) // so that a client which is denied holds up no put
+	if err != nil {
+		return shardapi.Reply{}, err
+	}
+	return p.home.leases().RevokeChecked(ctx, t, id, lease.Grant, func() error {
+		_, err := p.checkLease(ctx, t, identity, access.Delete, id)
+		return err
 	})
 }

@@ -157,6 +157,7 @@ func (s *Store) doChores(commands int) {
 	if expiring {
 		s.leases.expire(budget)
 	}
+	s.leases.dropLapsedIntents()
 	s.leases.former.forgetEnded(s.clock)
 	s.sessions.forgetIdle(s.clock)
 	s.comparison.forgetCheckpoint(s.clock)

@@ -20,6 +20,7 @@ type expiredParts map[string][]expiredPart
 type expiredPart struct {
 	id            int64
 	grant, number uint64
+	grantedAt     int64
 }
 
 func (e expiredParts) add(home string, p expiredPart) {
@@ -51,13 +52,20 @@ func (e expiredParts) clone() expiredParts {
 func (e expiredParts) write(out *blockWriter) {
 	for _, home := range slices.Sorted(maps.Keys(e)) {
 		for _, p := range e[home] {
-			out.record(expiredPartRecord, p.id, int64(p.grant), int64(p.number))
+			if p.grantedAt == 0 {
+				out.record(expiredPartRecord, p.id, int64(p.grant), int64(p.number))
+			} else {
+				out.record(datedExpiredPartRecord, p.id, int64(p.grant), int64(p.number), p.grantedAt)
+			}
 			out.block = codec.AppendBytes(out.block, home)
 		}
 	}
 }
 
-func (e expiredParts) readRecord(r *codec.Reader) {
-	p := expiredPart{r.Int(), r.Uint(), r.Uint()}
+func (e expiredParts) readRecord(kind byte, r *codec.Reader) {
+	p := expiredPart{id: r.Int(), grant: r.Uint(), number: r.Uint()}
+	if kind == datedExpiredPartRecord {
+		p.grantedAt = r.Int()
+	}
 	e.add(string(r.Bytes()), p)
 }

@@ -22,6 +22,8 @@ func (ls *leases) run(c *shardapi.Command) (code shardapi.Code, detail int64) {
 		return ls.runClients(c)
 	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed, shardapi.OpSeal:
 		return ls.changePart(c)
+	case shardapi.OpIntend:
+		return ls.intend(c.Body), 0
 	case shardapi.OpLiftSeals:
 		ls.liftLapsedSeals()
 		return shardapi.OK, 0
@@ -85,7 +87,7 @@ func (ls *leases) grant(id int64, request []byte) (shardapi.Code, int64) {
 	return shardapi.OK, l.ttl
 }
 
-// revoke leaves a lease that has parts closed, until they are forgotten or its time is up. So a repeated Revoke still finds them.
+// revoke leaves a lease that has parts closed, until they are forgotten. So a repeated Revoke still finds them.
 func (ls *leases) revoke(id int64, request []byte) shardapi.Code {
 	l, ok := ls.own(id)
 	switch grant := uint64(field(request, shardapi.GrantField)); {
@@ -93,7 +95,7 @@ func (ls *leases) revoke(id int64, request []byte) shardapi.Code {
 		return shardapi.LeaseNotFound
 	case knowsParts(request) && ls.mayHaveUnlisted(l):
 		return shardapi.PartsUnlisted
-	case !ls.meets(id, field(request, sealField)):
+	case !ls.meets(id, field(request, sealField)) || !ls.hasIntent(id, uint64(field(request, shardapi.IntentField))):
 		return shardapi.LeaseChanged
 	}
 	if ls.end(l); slices.ContainsFunc(ls.partsOf(id), isTimed) {

@@ -35,6 +35,9 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	case shardapi.OpSeal:
 		return ls.seal(c)
 	case shardapi.OpPartEnd:
+		if ls.fate(c.ID, c.Number) == shardapi.PartHeld && !ls.hasIntent(c.ID, c.Replaces) {
+			return shardapi.LeaseChanged, 0
+		}
 		ls.endPart(c.LeasePart)
 	default:
 		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {
@@ -82,16 +85,20 @@ func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number in
 	if c.Home == "" || c.TTL < 1 || c.TTL > maxTTL {
 		return shardapi.Malformed, 0
 	}
-	made := lease{id: c.ID, serial: c.Grant, ttl: c.TTL, home: c.Home, closed: true}
+	if ls.version < wholeRevokes {
+		c.After = 0
+	}
+	whole := shardapi.LeaseFacts{Grant: c.Grant, Since: c.Since, After: c.After}
+	made := lease{id: c.ID, serial: c.Grant, grantedAt: c.After, ttl: c.TTL, home: c.Home, closed: true}
 	left := after(listingTime, max(c.Left, time.Duration(c.TTL)*time.Second))
 	switch held, exists := ls.find(c.ID); {
 	case !exists:
-		if home, last := ls.expired.last(c.ID); home == c.Home && last.grant >= c.Since {
-			return shardapi.OK, int64(last.number) // which, once it is listed, ends the lease
+		if last := ls.facts(c.ID, 0); last.Home == c.Home && whole.Includes(last) {
+			return shardapi.OK, int64(last.Number) // which, once it is listed, ends the lease
 		}
 	case held.untimed() && held.is(c.Replaces):
 		made.closed, made.date, left = false, held.date, max(c.Left, 1)
-	case held.home == c.Home && held.serial >= c.Since:
+	case held.home == c.Home && whole.Includes(ls.facts(c.ID, 0)):
 		return shardapi.OK, int64(held.number)
 	case held.home == c.Home || held.endedInLoad():
 		ls.end(held)
@@ -124,6 +131,7 @@ func (ls *leases) endPart(p shardapi.LeasePart) {
 	case ls.guard.Loading && !part.untimed():
 		part.deadline = 0
 		ls.set(part)
+		ls.dropIntent(p.ID)
 	default:
 		ls.end(part)
 	}
@@ -158,6 +166,8 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 		return shardapi.LeaseChanged, 0
 	case ls.seals[c.ID] != 0:
 		return shardapi.LeaseSealed, 0
+	default:
+		ls.dropIntent(c.ID) // whose Revoke does not know of this part
 	}
 	ls.parts.Set(c.LeasePart)
 	return shardapi.OK, int64(l.deadline - ls.clock)

@@ -55,7 +55,7 @@ func TestStripesHearOfAPartOnceItOpensAndGiveItBackUntimed(t *testing.T) {
 	s.recoverOrder(survivor)
 	s.settle()
 	s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.LeaseChanged)
-	same(t, "untimed", s.Stats().UntimedParts, true)
+	same(t, "untimed", s.Stats().LeaseChores.Due[shardapi.TimeParts], true)
 	s.makePart(1, 1, part.Number)
 	s.settle()
 	same(t, "keys", s.stripes[0].Stats().Keys, int64(1))

@@ -19,11 +19,12 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 	f := shardapi.LeaseFacts{
 		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
+		Intent: ls.intents[id].name, GrantedAt: l.grantedAt,
 	}
 	switch {
 	case !exists:
 		home, last := ls.expired.last(id)
-		f.Home, f.Grant, f.Number = home, last.grant, last.number
+		f.Home, f.Grant, f.Number, f.GrantedAt = home, last.grant, last.number, last.grantedAt
 	case l.closed && !l.isPart():
 	case l.untimed():
 		f.Kind, f.Number = shardapi.UntimedPart, l.serial

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -12,21 +13,25 @@ import (
 
 // A lease is a TTL lease that was granted here, or a part of one that another shard granted.
 type lease struct {
-	id       int64
-	serial   uint64        // the home's number for this grant
-	ttl      int64         // seconds; 0 in an untimed part
-	deadline time.Duration // on the shard's clock; 0 in an untimed part, and in a part that has ended during a load
-	granter  int64         // stands for the identity of its client, or is 0
-	date     int64         // shardapi.LeaseFacts.After
-	listed   uint64        // one more than the last epoch in which all its parts were known to be listed, or 0
-	number   uint64        // of a part
-	home     string        // of a part, unless it is untimed
-	// closed hides it from clients and stripes. A part is closed until it is listed, and a revoked lease until its parts have ended.
+	id        int64
+	serial    uint64        // the home's number for this grant
+	ttl       int64         // seconds; 0 in an untimed part
+	deadline  time.Duration // on the shard's clock; 0 in an untimed part, and in a part that has ended during a load
+	granter   int64         // stands for the identity of its client, or is 0
+	date      int64         // shardapi.LeaseFacts.After
+	listed    uint64        // one more than the last epoch in which all its parts were known to be listed, or 0
+	number    uint64        // of a part
+	grantedAt int64         // of a part: the date that its lease has at home, or 0
+	home      string        // of a part, unless it is untimed
+	// closed hides it from clients and stripes. A part is closed until it is listed, and a lease that has ended until its parts have.
 	closed bool
 }
 
 func (l lease) untimed() bool { return l.ttl == 0 }
 func (l lease) isPart() bool  { return l.untimed() || l.home != "" }
+
+// awaitsParts reports whether a lease's time is up, and it is kept only for its list of parts. A restore shifts its deadline a little.
+func (l lease) awaitsParts() bool { return l.closed && !l.isPart() && l.deadline > math.MaxInt64/2 }
 
 // leases are a shard's TTL leases. Every key's lease is among them and open, unless a fence spares the key (spared.go).
 // One ends only at its deadline or on an order, and no renewal moves a deadline below what a client was promised.
@@ -40,7 +45,9 @@ type leases struct {
 	leaseTables
 	byDeadline              *btree.BTreeG[expiry] // without the untimed parts, and a stripe's leases
 	partCount, untimedCount int
-	began                   func(lease) // unless nil, is told of each ID that opens
+	awaitingParts           *btree.BTreeG[int64]
+	settled                 []chan struct{} // of the intents that the change under way has dropped
+	began                   func(lease)     // unless nil, is told of each ID that opens
 }
 
 // leaseTables are what a snapshot holds of leases. It can copy the trees at no cost.
@@ -49,7 +56,8 @@ type leaseTables struct {
 	parts      *btree.BTreeG[shardapi.LeasePart] // that other shards hold, by ID and shard
 	numbered   []numberSpan                      // of the parts that this shard has made
 	expired    expiredParts
-	seals      map[int64]int64 // their numbers, by lease ID: see leaseseals.go
+	seals      map[int64]int64  // their numbers, by lease ID: see leaseseals.go
+	intents    map[int64]intent // by lease ID: see leaseintents.go
 	lastSerial uint64
 	former     formerLeases
 }
@@ -66,6 +74,7 @@ func newLeases(k *keys, g *guard, o *ordering) leases {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Shard, b.Shard))
 	})
 	ls.expired, ls.seals, ls.former.endedSet = expiredParts{}, map[int64]int64{}, map[grantID]bool{}
+	ls.awaitingParts, ls.intents = newTree(cmp.Compare[int64]), map[int64]intent{}
 	return ls
 }
 
@@ -91,8 +100,6 @@ func (ls *leases) own(id int64) (lease, bool) {
 	return l, ok && !l.isPart()
 }
 
-func (ls *leases) hasUntimed() bool { return ls.untimedCount > 0 }
-
 func (ls *leases) set(l lease) {
 	old, existed := ls.byID.Set(l)
 	if existed {
@@ -100,6 +107,8 @@ func (ls *leases) set(l lease) {
 	}
 	if l.isPart() {
 		ls.partCount++
+	} else if l.awaitsParts() {
+		ls.awaitingParts.Set(l.id)
 	}
 	if l.untimed() {
 		ls.untimedCount++
@@ -117,6 +126,8 @@ func (ls *leases) set(l lease) {
 func (ls *leases) unindex(l lease) {
 	if ls.byDeadline.Delete(expiry{l.deadline, l.id}); l.isPart() {
 		ls.partCount--
+	} else if l.awaitsParts() {
+		ls.awaitingParts.Delete(l.id)
 	}
 	if l.untimed() {
 		ls.untimedCount--
@@ -130,6 +141,7 @@ func (ls *leases) remove(id int64) {
 		ls.unindex(l)
 	}
 	delete(ls.seals, id)
+	ls.dropIntent(id)
 }
 
 // end deletes a lease, and its keys in one revision, and returns their number. Its parts stay listed.
@@ -168,14 +180,18 @@ func (ls *leases) anyDue(now time.Duration) bool {
 	return ok && e.deadline <= now
 }
 
-// expire ends the leases that are due, oldest first, until about budget keys have gone. Their parts expire by themselves.
+// expire ends the leases that are due, oldest first, until about budget keys have gone. Their parts expire by themselves,
+// but late in a shard that has been down, so they stay listed for a Revoke to find.
 func (ls *leases) expire(budget int) {
 	for budget > 0 && ls.anyDue(ls.clock) {
 		e, _ := ls.byDeadline.Min()
 		l, _ := ls.find(e.id)
 		budget -= 1 + int(ls.end(l))
-		if ls.unlist(l.id); l.isPart() && !l.closed {
-			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number})
+		if ls.version >= wholeRevokes && !l.isPart() && slices.ContainsFunc(ls.partsOf(l.id), isTimed) {
+			l.closed, l.deadline = true, math.MaxInt64
+			ls.set(l)
+		} else if ls.unlist(l.id); l.isPart() && !l.closed {
+			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number, l.grantedAt})
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (ls *leases) lapsedSeals() (ids []int64) {
 		return nil
 	}
 	for id, number := range ls.seals {
-		if time.Duration(number-firstSeal) <= ls.clock {
+		if _, deciding := ls.intents[id]; time.Duration(number-firstSeal) <= ls.clock && !deciding {
 			ids = append(ids, id)
 		}
 	}

@@ -17,10 +17,18 @@ const (
 	expiredPartRecord
 )
 
+// Since cluster version 10.
+const (
+	grantedAtRecord byte = iota + 30 // of a part before it, unless that is 0
+	datedExpiredPartRecord
+	intentRecord
+)
+
 func (t *leaseTables) clone() leaseTables {
 	c := *t
 	c.byID, c.parts, c.numbered = t.byID.Copy(), t.parts.Copy(), slices.Clone(t.numbered)
 	c.expired, c.seals, c.former.endedSet = t.expired.clone(), maps.Clone(t.seals), nil
+	c.intents = maps.Clone(t.intents)
 	return c
 }
 
@@ -53,6 +61,12 @@ func (t *leaseTables) write(out *blockWriter) {
 	for l := range t.byID.Scan {
 		out.record(fullLeaseRecord)
 		out.block = l.append(out.block)
+		if l.grantedAt != 0 {
+			out.record(grantedAtRecord, l.id, l.grantedAt)
+		}
+		if i, ok := t.intents[l.id]; ok {
+			out.record(intentRecord, l.id, int64(i.name), int64(i.until))
+		}
 	}
 	for _, span := range t.numbered {
 		out.record(partNumbersRecord, int64(span.first), int64(span.last))
@@ -92,8 +106,16 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		return ok
 	case partNumbersRecord:
 		ls.numbered = append(ls.numbered, numberSpan{r.Uint(), r.Uint()})
-	case expiredPartRecord:
-		ls.expired.readRecord(r)
+	case grantedAtRecord:
+		l, ok := ls.find(r.Int())
+		l.grantedAt = r.Int()
+		ls.set(l)
+		return ok
+	case intentRecord:
+		id := r.Int()
+		ls.intents[id] = intent{r.Uint(), time.Duration(r.Int()), make(chan struct{})}
+	case expiredPartRecord, datedExpiredPartRecord:
+		ls.expired.readRecord(kind, r)
 	case listedPartRecord:
 		ls.parts.Set(shardapi.ReadLeasePart(r))
 	case endedCopyRecord:

@@ -207,6 +207,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpLeasesInParts:
 		x.listLeasesInParts()
 		return shardapi.OK
+	case shardapi.OpLeaseChores:
+		return x.listLeaseChores(body)
 	case shardapi.OpLeaseFacts:
 		return x.leaseFacts(body)
 	case shardapi.OpRevisionAge, shardapi.OpUntimedParts:

@@ -25,7 +25,7 @@ func (o *ordering) leasesWait() bool {
 func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	switch c.Op {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive,
-		shardapi.OpLeaseForget, shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed, shardapi.OpSeal:
+		shardapi.OpLeaseForget, shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed, shardapi.OpSeal, shardapi.OpIntend:
 	default:
 		return false
 	}

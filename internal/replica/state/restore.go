@@ -154,7 +154,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 			return false
 		}
 		rs.session.outcomes = append(rs.session.outcomes, o)
-	case leaseRecord, datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord, listedPartRecord, endedCopyRecord, sealRecord, auditRecord:
+	case leaseRecord, datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord,
+		grantedAtRecord, datedExpiredPartRecord, intentRecord, listedPartRecord, endedCopyRecord, sealRecord, auditRecord:
 		return s.leases.readRecord(rs.kind, r)
 	case moveStateRecord:
 		return rs.readMoveState(r)

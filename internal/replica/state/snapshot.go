@@ -71,7 +71,8 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord:
+	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord,
+		grantedAtRecord, datedExpiredPartRecord, intentRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
 		return endedCopyRecord

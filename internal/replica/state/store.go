@@ -43,8 +43,8 @@ type Stats struct {
 	Leases          int64
 	LeaseBytes      int64 // what each counts against a budget
 	EmptyLeases     int64 // those with no key here
-	UntimedParts    bool  // of leases: see shardapi.UntimedPart
-	Sealed          bool  // it needs an OpLiftSeals
+	LeaseChores     shardapi.LeaseChores
+	Sealed          bool // it needs an OpLiftSeals
 	Clock           time.Duration
 	Epoch           uint64
 	Edition         shardapi.Edition    // that it is a stripe of, or orders
@@ -139,7 +139,7 @@ func (s *Store) statsLocked() *Stats {
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
-		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
+		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), LeaseChores: s.leases.chores(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),
 		SweptAt: s.dictionaries.sweptAt, Sweepable: s.dictionaries.discarded || len(s.Dictionaries()) > 0,
 		Version: s.version, Checkpoint: s.comparison.checkpoint.name, Dispute: s.comparison.dispute(s.epoch),
@@ -149,5 +149,6 @@ func (s *Store) statsLocked() *Stats {
 func (s *Store) publish(stats *Stats) {
 	s.tenants.publish()
 	s.stats.Store(stats)
+	s.leases.releaseReads()
 	s.waiters.release(stats.Revision)
 }

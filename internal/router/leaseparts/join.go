@@ -1,6 +1,7 @@
 package leaseparts
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -69,7 +70,7 @@ func (h Home) add(ctx context.Context, lease shardapi.LeaseFacts, old shardapi.L
 }
 
 func (h Home) makePart(ctx context.Context, lease shardapi.LeaseFacts, old shardapi.LeasePart) (shardapi.LeasePart, error) {
-	wanted := shardapi.PartChange{LeasePart: old, Replaces: old.Number, Home: h.Name, Grant: lease.Grant, Since: lease.Since, TTL: lease.TTL, Left: lease.Left}
+	wanted := shardapi.PartChange{LeasePart: old, Replaces: old.Number, Home: h.Name, Grant: lease.Grant, Since: lease.Since, After: lease.After, TTL: lease.TTL, Left: lease.Left}
 	number, err := h.Shards.write(ctx, old.Shard, shardapi.OpPartMake, wanted.Append(nil))
 	return shardapi.LeasePart{ID: old.ID, Number: uint64(number.value), Shard: old.Shard}, err
 }
@@ -114,11 +115,15 @@ func (shards Shards) Follow(ctx context.Context, id int64, source, target string
 	case lease.Kind == shardapi.WholeLease && (listed.Number == held.Number || h.claims(lease, held)):
 		_, err := h.join(ctx, lease, target)
 		return err
-	case listed.Number == held.Number: // it has been revoked
+	case listed.Number == held.Number: // it has ended
 		return h.failure(shardapi.LeaseNotFound)
 	}
+	// A home forgets a part only after it has ended, so this tells a Revoke that ran between the two reads.
+	if again, _, err := shards.look(ctx, shardapi.LeasePart{ID: id, Number: held.Number, Shard: source}); err != nil || again.Fate != shardapi.PartHeld {
+		return cmp.Or(err, h.failure(shardapi.LeaseNotFound))
+	}
 	// The source's part has outlasted its lease, and its keys keep the time that it has left.
-	held.Since = held.Grant
+	held.Since, held.After = held.Grant, held.GrantedAt
 	part, err := h.makePart(ctx, held, shardapi.LeasePart{ID: id, Shard: target})
 	if err == nil {
 		_, err = shards.open(ctx, part, held.Left)

@@ -1,7 +1,7 @@
 // Package leaseparts lets one shard's TTL lease hold keys in others.
 //
 // A lease belongs to the shard that granted it, its home. Any other shard with its keys, a holder, has a part: a lease
-// with a timer of its own, which names the home and the grant. The home lists the parts. No shard ever waits for another.
+// with a timer of its own, which names the home and the grant. The home lists the parts. No shard's writes ever wait for another.
 //
 // The invariant is that a part takes keys only once it is listed, and then outlasts every acknowledged grant and keep-alive by the TTL.
 //
@@ -9,7 +9,7 @@
 //   - A keep-alive renews the lease, gets the list in the same step, and is acknowledged only once it has renewed each listed part.
 //   - A part is made before it is listed, and its holder never gives its number again. So if a listed part is missing, the holder can tell whether
 //     it has ended, which ends the lease, or was lost in a restore or a recovery, and is to be made again.
-//   - A Revoke ends the lease, after which no part is listed, and then the parts. Any that it misses are renewed no more, and expire.
+//   - A Revoke ends the lease with all its parts, or nothing: see intent.go. The home lists the parts of a lease that has ended until they have too.
 //   - A home that has been restored or recovered may have lost some of a list. It searches every holder before it trusts that list again.
 //     Holders remember their newest expired parts for that search.
 //

@@ -122,9 +122,15 @@ func (c *clients) revoke(ctx context.Context, h Home, id int64, _ string) {
 	lease := c.peek(h.Name, id)
 	p, recoveries := c.promiseOf(h.Name, lease), c.counts["recoveries"]
 	p.revoking = true
-	if h.Revoke(ctx, admission.Ticket{}, id, lease.Grant).Code == shardapi.OK {
+	if reply, err := h.Revoke(ctx, admission.Ticket{}, id, lease.Grant); err == nil && reply.Code == shardapi.OK {
 		p.revoked = c.counts["recoveries"] == recoveries
 		c.counts["revokes"]++
+	}
+}
+
+func (c *clients) doChores(ctx context.Context, shard string) {
+	for _, chore := range []shardapi.LeaseChore{shardapi.SettleIntents, shardapi.ForgetParts} {
+		_ = Home{Name: shard, Shards: c.reach}.DoChore(ctx, chore, homes) // it is done again
 	}
 }
 
@@ -165,14 +171,16 @@ func (c *clients) step(number int) {
 		acts := []func(context.Context, Home, int64, string){c.grant, c.grant, c.put, c.put, c.put, c.putBlindly, c.keepAlive, c.keepAlive, c.keepAlive, c.revoke}
 		act, id := acts[c.IntN(len(acts)-c.IntN(2))], 1+c.Int64N(2)
 		go act(context.WithValue(c.Context(), callerKey{}, number), Home{home, c.reach, func() []string { return holders }}, id, holder)
-	case n < 260:
+	case n < 215:
+		go c.doChores(context.WithValue(c.Context(), callerKey{}, number), anyShard.name)
+	case n < 275:
 		c.pass(time.Duration(c.Int64N(int64(time.Second))))
-	case n < 290:
+	case n < 305:
 		anyShard.down = c.IntN(5) == 0
-	case n < 300:
+	case n < 315:
 		anyShard.save()
 		anyShard.restore()
-	case n < 303:
+	case n < 318:
 		c.recoverHolder(holder)
 	default:
 		c.deliver(8)
@@ -215,6 +223,9 @@ func (c *clients) expectAllToExpire() {
 		}
 	}
 	c.pass(time.Minute)
+	for _, home := range homes {
+		c.runAlone(func(ctx context.Context) { c.doChores(ctx, home) })
+	}
 	for name, s := range c.shards {
 		if left := s.Stats().Leases + int64(len(c.peek(name, 1).Parts)+len(c.peek(name, 2).Parts)); left > 0 {
 			c.Errorf("%s is left with %d leases and records", name, left)

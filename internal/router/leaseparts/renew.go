@@ -2,23 +2,20 @@ package leaseparts
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // Renew gives every part the time that its lease has just been given. If one has ended, it ends the lease.
-//
-// A search for unlisted parts passes over the shards that do not answer soon. Otherwise one that is down
-// after a restore would end every lease, also those that have never had a key there.
+// It fails while a shard that may have an unlisted part does not answer.
 func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
 	err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error {
 		_, err := h.renew(ctx, lease, part)
 		return err
 	})
 	if err == nil && lease.Unlisted {
-		_, err = h.search(ctx, lease, min(lease.Left/6, 2*time.Second))
+		err = h.search(ctx, lease)
 	}
 	return err
 }
@@ -36,40 +33,35 @@ func (h Home) renew(ctx context.Context, lease shardapi.LeaseFacts, part shardap
 
 // claims reports whether what a holder has is a part of a lease.
 func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
-	return held.Home == h.Name && held.Grant >= lease.Since
+	return held.Home == h.Name && lease.Includes(held)
 }
 
-// search lists the parts that the home has lost track of. unsure tells of a shard that could not say whether it has one.
-func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts, patience time.Duration) (unsure, err error) {
+// search lists the parts that the home has lost track of. It fails unless every holder says whether it has one.
+func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 	if h.Holders == nil {
-		return h.failure(shardapi.NoLeader), nil
+		return h.failure(shardapi.NoLeader)
 	}
-	holders := h.Holders()
-	doubts := make([]error, len(holders))
-	err = each(holders, func(i int, holder string) error {
-		looking, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
+	err := each(h.Holders(), func(_ int, holder string) error {
 		part, listed := lease.PartIn(holder)
-		held, _, doubt := h.Shards.look(looking, part)
-		switch doubts[i] = doubt; {
-		case listed && (held.Fate == shardapi.PartHeld || held.Number == part.Number):
-		case held.Kind == shardapi.UntimedPart:
-			doubts[i] = ShardError{Shard: holder, Code: shardapi.NoLeader}
+		held, _, err := h.Shards.look(ctx, part)
+		switch {
+		case err != nil, listed && (held.Fate == shardapi.PartHeld || held.Number == part.Number):
+		case held.Kind == shardapi.UntimedPart: // whose holder is about to find its home
+			err = ShardError{holder, shardapi.Refused, time.Second}
 		case h.claims(lease, held):
 			part.Number = held.Number
-			_, err := h.listAndOpen(ctx, lease, part)
-			return err
+			_, err = h.listAndOpen(ctx, lease, part)
 		}
-		return nil
+		return err
 	})
-	if unsure = errors.Join(doubts...); unsure == nil && err == nil {
+	if err == nil {
 		listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch}
 		_, err = h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
 	}
 	if CodeOf(err) == shardapi.LeaseNotFound { // of a part that was not listed when it ended, perhaps
 		err = h.failure(shardapi.LeaseChanged)
 	}
-	return unsure, err
+	return err
 }
 
 // Listed is Facts with every part listed.
@@ -80,11 +72,11 @@ func (h Home) Listed(ctx context.Context, id int64) (shardapi.LeaseFacts, error)
 		if err != nil || !lease.Unlisted {
 			return lease, err
 		}
-		if unsure, err := h.search(ctx, lease, shardapi.ResendWithin); unsure != nil || err != nil && CodeOf(err) != shardapi.LeaseChanged {
-			return lease, errors.Join(unsure, err)
+		if err := h.search(ctx, lease); err != nil && CodeOf(err) != shardapi.LeaseChanged {
+			return lease, err
 		}
 	}
-	return shardapi.LeaseFacts{}, h.failure(shardapi.NoLeader)
+	return shardapi.LeaseFacts{}, ShardError{h.Name, shardapi.Refused, time.Second}
 }
 
 // Survey returns the facts of each of a lease's listed parts. If one has ended, it ends the lease.

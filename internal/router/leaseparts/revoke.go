@@ -1,72 +1,127 @@
 package leaseparts
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // AnyGrant is for a Revoke of whichever lease has the ID.
 const AnyGrant = ^uint64(0)
 
-// Revoke ends a lease, and then its parts. The reply has no body. It is Unknown if the lease has ended and a part may not have.
-func (h Home) Revoke(ctx context.Context, t admission.Ticket, id int64, grant uint64) shardapi.Reply {
-	reply, left, err := h.revokeAtHome(ctx, t, id, grant)
-	if reply.Code == shardapi.LeaseNotFound { // an earlier Revoke may have left parts
-		left, err = h.Facts(ctx, id)
+// Revoke ends a lease with all its parts: see intent.go. With an error, nothing has been revoked.
+// The reply has no body. It is OK or LeaseNotFound only once no part is left.
+func (h Home) Revoke(ctx context.Context, t admission.Ticket, id int64, grant uint64) (shardapi.Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, shardapi.ResendWithin)
+	defer cancel()
+	for try := 0; ; try++ {
+		reply, left, err := h.tryRevoke(ctx, t, id, grant, try)
+		switch code := CodeOf(err); {
+		case code == shardapi.LeaseChanged || code == shardapi.LeaseSealed || reply.Code == shardapi.LeaseChanged:
+			if pause.For(ctx, SealedRetry) {
+				continue
+			}
+			return shardapi.Reply{}, ShardError{h.Name, shardapi.Refused, time.Second}
+		case err != nil:
+			return shardapi.Reply{}, err
+		case reply.Code == shardapi.LeaseNotFound: // its parts may have outlasted it
+			left, err = h.Facts(ctx, id)
+		}
+		if err != nil || h.endParts(ctx, left, 0) != nil {
+			return shardapi.Reply{Code: shardapi.Unknown}, nil //nolint:nilerr // something may have been revoked
+		}
+		return reply, nil
 	}
-	if err != nil || h.endParts(ctx, left) != nil {
-		return shardapi.Reply{Code: shardapi.Unknown}
-	}
-	return reply
 }
 
-// revokeAtHome also returns what is left of the lease, if the reply is OK.
-func (h Home) revokeAtHome(ctx context.Context, t admission.Ticket, id int64, grant uint64) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
+func (h Home) tryRevoke(ctx context.Context, t admission.Ticket, id int64, grant uint64, try int) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
+	if try > 0 || h.seemsToHaveParts(ctx, id) {
+		lease, err := h.Listed(ctx, id)
+		if err != nil {
+			return reply, left, err
+		}
+		if lease.Kind == shardapi.WholeLease && len(lease.Parts) > 0 && (grant == AnyGrant || grant == lease.Grant) {
+			return h.revokeEverywhere(ctx, t, lease, try)
+		}
+	}
+	return h.revokeAtHome(ctx, t, id, grant, shardapi.NoParts)
+}
+
+// seemsToHaveParts may be wrong either way, which costs one try.
+func (h Home) seemsToHaveParts(ctx context.Context, id int64) bool {
+	if h.Holders == nil || len(h.Holders()) == 0 {
+		return false
+	}
+	reply := h.Shards(h.Name).Read(ctx, shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: id}.Append(nil)})
+	lease, err := shardapi.ParseLeaseFacts(reply.Body)
+	return err == nil && len(lease.Parts) > 0
+}
+
+// revokeAtHome also returns what is left of the lease, if the reply is OK. intent is for shardapi.IntentField. With an error, nothing has been revoked.
+func (h Home) revokeAtHome(ctx context.Context, t admission.Ticket, id int64, grant, intent uint64) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
 	request := AskingFacts(etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, id), shardapi.GrantField, int64(grant+1)))
+	request = etcdwire.AppendInt(request, shardapi.IntentField, int64(intent))
 	for {
 		if reply = h.Shards(h.Name).Do(ctx, shardapi.OpLeaseRevoke, request, t); reply.Code != shardapi.PartsUnlisted {
 			break
 		}
 		if _, err := h.Listed(ctx, id); err != nil {
-			reply.Code = shardapi.NoLeader
-			break
+			return reply, left, err
 		}
 	}
 	if reply.Code == shardapi.OK {
-		left, err = FactsIn(reply.Body)
+		if left, err = FactsIn(reply.Body); err != nil {
+			reply.Code = shardapi.Unknown
+		}
 	}
 	reply.Body = nil
-	return reply, left, err
+	return reply, left, nil
 }
 
 // finish ends a lease that has outlasted one of its parts, and returns LeaseNotFound once it has. That is never early:
 // the part would not have expired, had any keep-alive been acknowledged within the TTL.
 func (h Home) finish(ctx context.Context, lease shardapi.LeaseFacts) error {
-	reply, left, err := h.revokeAtHome(ctx, systemTicket(), lease.ID, lease.Grant)
-	if reply.Code != shardapi.OK {
-		return h.failure(reply.Code)
+	reply, left, err := h.revokeAtHome(ctx, systemTicket(), lease.ID, lease.Grant, 0)
+	if err != nil || reply.Code != shardapi.OK {
+		return cmp.Or(err, h.failure(reply.Code))
 	}
-	if err == nil {
-		_ = h.endParts(ctx, left) // or else they expire
-	}
+	_ = h.endParts(ctx, left, 0) // or else they expire
 	return h.failure(shardapi.LeaseNotFound)
 }
 
-// endParts ends the parts that the home still lists of a lease that has ended.
-func (h Home) endParts(ctx context.Context, left shardapi.LeaseFacts) error {
+// endParts ends the parts that the home still lists of a lease that has ended. Unless intent is 0, each must still have that one.
+func (h Home) endParts(ctx context.Context, left shardapi.LeaseFacts, intent uint64) error {
 	if left.Kind == shardapi.WholeLease {
 		return nil
 	}
 	return each(left.Parts, func(_ int, part shardapi.LeasePart) error {
-		err := h.Shards.end(ctx, part)
+		_, err := h.Shards.write(ctx, part.Shard, shardapi.OpPartEnd, shardapi.PartChange{LeasePart: part, Replaces: intent}.Append(nil))
 		if err == nil {
-			_, _ = h.Shards.write(ctx, h.Name, shardapi.OpLeaseForget, part.Append(nil)) // or else the record goes with the lease's time
+			_ = h.forget(ctx, part) // or else the home's leader does, once the lease's time is up
 		}
 		return err
+	})
+}
+
+func (h Home) forget(ctx context.Context, part shardapi.LeasePart) error {
+	_, err := h.Shards.write(ctx, h.Name, shardapi.OpLeaseForget, part.Append(nil))
+	return err
+}
+
+// forgetEndedParts leaves the other parts of an expired lease to their timers.
+func (h Home) forgetEndedParts(ctx context.Context, left shardapi.LeaseFacts) error {
+	return each(left.Parts, func(_ int, part shardapi.LeasePart) error {
+		if held, _, err := h.Shards.look(ctx, part); err != nil || held.Fate == shardapi.PartHeld {
+			return err
+		}
+		return h.forget(ctx, part)
 	})
 }
 
@@ -84,7 +139,7 @@ func (h Home) Free(ctx context.Context, id int64) error {
 	case left.Kind != shardapi.NoLease:
 		return h.failure(shardapi.LeaseExists)
 	}
-	return h.endParts(ctx, left)
+	return h.endParts(ctx, left, 0)
 }
 
 // FreeEverywhere is Free that also ends the parts which are only waiting to expire. It must come before a client

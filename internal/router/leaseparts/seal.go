@@ -25,7 +25,7 @@ func (h Home) RevokeChecked(ctx context.Context, t admission.Ticket, id int64, g
 		err = check()
 	}
 	if err == nil {
-		reply = h.Revoke(ctx, t, id, grant)
+		reply, err = h.Revoke(ctx, t, id, grant)
 	}
 	if err != nil || reply.Code != shardapi.OK && reply.Code != shardapi.Unknown {
 		h.Shards.lift(context.WithoutCancel(ctx), seals)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A world has real shards' states, and runs their calls one at a time in an order that its seed decides. It must be in a synctest bubble.
@@ -52,6 +54,7 @@ func newWorld(t *testing.T, seed uint64, names ...string) *world {
 	for _, name := range names {
 		s := &testShard{Store: state.New(), world: w, name: name}
 		w.shards[name] = s
+		s.must(s.Apply(version.Newest.Stamp(state.EncodeEntry(0, nil)), nil))
 		s.save()
 		t.Cleanup(func() { s.Close() })
 	}
@@ -150,5 +153,13 @@ func (w *world) deliver(faults int) {
 	}
 	if w.waiting = slices.Delete(w.waiting, i, i+1); c.reply != nil {
 		c.reply <- reply
+	}
+}
+
+// runAlone runs a caller to its end, with no fault.
+func (w *world) runAlone(caller func(context.Context)) {
+	go caller(context.WithValue(w.Context(), callerKey{}, 0))
+	for synctest.Wait(); len(w.waiting) > 0; {
+		w.deliver(math.MaxInt32)
 	}
 }

@@ -72,13 +72,14 @@ type PartChange struct {
 	Epoch        uint64
 	TTL          int64
 	Left         time.Duration
+	After        int64 // as in LeaseFacts
 }
 
 // Append appends the change's encoding to b.
 func (c PartChange) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(c.LeasePart.Append(b), c.Replaces), c.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
-	return codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left))
+	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
 }
 
 // ParsePartChange decodes what PartChange.Append wrote.
@@ -87,6 +88,9 @@ func ParsePartChange(b []byte) (PartChange, error) {
 	c := PartChange{
 		LeasePart: ReadLeasePart(&r), Replaces: r.Uint(), Home: string(r.Bytes()),
 		Grant: r.Uint(), Since: r.Uint(), Epoch: r.Uint(), TTL: r.Int(), Left: time.Duration(r.Int()),
+	}
+	if r.Len() > 0 { // since cluster version 10
+		c.After = r.Int()
 	}
 	return c, r.Err()
 }
@@ -120,13 +124,15 @@ type LeaseFacts struct {
 	Grant   uint64 // the home's serial, which tells two grants of one ID apart
 	TTL     int64
 	Left    time.Duration
-	Granter int64 // stands for the identity of the client that granted it, or is 0
-	After   int64 // a key that is no newer than this revision had an earlier lease with the ID
+	Granter int64  // stands for the identity of the client that granted it, or is 0
+	After   int64  // a key that is no newer than this revision had an earlier lease with the ID
+	Intent  uint64 // the name of the one that a Revoke has recorded, or 0
 
-	// Of a part. With NoLease, Grant, Number and Home are those of the last that expired, if the shard remembers one.
-	Fate   PartFate // of the one that was asked about
-	Number uint64
-	Home   string
+	// Of a part. With NoLease, Grant, Number, Home and GrantedAt are those of the last that expired, if the shard remembers one.
+	Fate      PartFate // of the one that was asked about
+	Number    uint64
+	Home      string
+	GrantedAt int64 // the After of its lease, or 0 if that is not known
 
 	// Of a home. Parts may outlast the lease, until a Revoke has reached them.
 	Parts    []LeasePart
@@ -140,7 +146,8 @@ func (f LeaseFacts) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(append(codec.AppendInt(b, f.ID), byte(f.Kind)), f.Grant), f.TTL)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, int64(f.Left)), f.Granter), f.After)
 	b = codec.AppendBytes(codec.AppendUint(append(b, byte(f.Fate)), f.Number), f.Home)
-	return codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
+	return codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt)
 }
 
 // ParseLeaseFacts decodes what LeaseFacts.Append wrote.
@@ -151,7 +158,24 @@ func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
 		Fate: PartFate(r.Byte()), Number: r.Uint(), Home: string(r.Bytes()),
 		Parts: readList(&r, ReadLeasePart), Unlisted: r.Bool(), Since: r.Uint(), Epoch: r.Uint(),
 	}
+	if r.Len() > 0 { // since cluster version 10
+		f.Intent, f.GrantedAt = r.Uint(), r.Int()
+	}
 	return f, r.Err()
+}
+
+// Includes reports whether a part that has a lease's home and ID is of that lease, and not of an earlier grant.
+//
+// A recovered ordering group learns from its stripes when a lease was granted, but not its serial, so Since is then 0.
+// A part that lacks that date is judged so that no key is deleted: it is the lease's if it lives, and not if it has expired.
+func (f LeaseFacts) Includes(part LeaseFacts) bool {
+	switch {
+	case f.Since != 0 || f.After == 0:
+		return part.Grant >= f.Since
+	case part.GrantedAt == 0:
+		return part.Kind != NoLease || part.Grant == f.Grant
+	}
+	return part.GrantedAt >= f.After
 }
 
 // PartIn returns the home's record of a shard's part. Its Number is 0 if there is none.

@@ -1,0 +1,90 @@
+package state
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
+)
+
+// wholeRevokes is the version that brought intents, the lists of expired leases, and the dates of parts' grants.
+const wholeRevokes version.Number = 10
+
+// An intent says that a Revoke may be about to end a lease or part: see leaseparts.Home.Revoke.
+type intent struct {
+	name    uint64
+	until   time.Duration // on the shard's clock
+	settled chan struct{} // closed once reads see what came of it
+}
+
+func (ls *leases) intend(body []byte) shardapi.Code {
+	c, err := shardapi.ParsePartChange(body)
+	l, owned := ls.own(c.ID)
+	switch old, taken := ls.intents[c.ID]; {
+	case err != nil || ls.version < wholeRevokes || c.Replaces <= shardapi.NoParts:
+		return shardapi.Malformed
+	case c.Left <= 0:
+		if old.name == c.Replaces {
+			ls.dropIntent(c.ID)
+		}
+	case ls.guard.frozen() && (!ls.guard.Loading || c.Shard == ""):
+		return shardapi.Fenced
+	case ls.guard.Advisories.Has(shardapi.CorruptAlarm):
+		return shardapi.AlarmedCorrupt
+	case c.Shard == "" && (!owned || l.serial != c.Grant):
+		return shardapi.LeaseChanged
+	case c.Shard != "" && ls.fate(c.ID, c.Number) != shardapi.PartHeld: // so it has no key to lose
+	case taken:
+		return shardapi.LeaseSealed
+	default:
+		ls.intents[c.ID] = intent{c.Replaces, after(ls.clock, c.Left), make(chan struct{})}
+	}
+	return shardapi.OK
+}
+
+// hasIntent reports whether a lease or part meets a condition like that of shardapi.IntentField.
+func (ls *leases) hasIntent(id int64, name uint64) bool {
+	switch {
+	case name == 0 || ls.version < wholeRevokes:
+		return true
+	case name == shardapi.NoParts:
+		return len(ls.partsOf(id)) == 0
+	}
+	return ls.intents[id].name == name
+}
+
+func (ls *leases) dropIntent(id int64) {
+	if i, ok := ls.intents[id]; ok {
+		delete(ls.intents, id)
+		ls.settled = append(ls.settled, i.settled)
+	}
+}
+
+func (ls *leases) dropLapsedIntents() {
+	for id, i := range ls.intents {
+		if i.until <= ls.clock {
+			ls.dropIntent(id)
+		}
+	}
+}
+
+// releaseReads is the writer's, once a change is published.
+func (ls *leases) releaseReads() {
+	for _, settled := range ls.settled {
+		close(settled)
+	}
+	ls.settled = nil
+}
+
+// UnsettledRevokes returns a channel for each Revoke that may yet delete keys here without its client, which is closed once it has or cannot.
+func (s *Store) UnsettledRevokes() (all []<-chan struct{}) {
+	if !s.stats.Load().LeaseChores.Due[shardapi.SettleIntents] {
+		return nil
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, i := range s.leases.intents {
+		all = append(all, i.settled)
+	}
+	return all
+}

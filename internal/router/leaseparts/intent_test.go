@@ -1,0 +1,117 @@
+package leaseparts
+
+import (
+	"context"
+	"math"
+	"testing"
+	"testing/synctest"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// withKeysInHolders returns a home whose lease 1 has a key in each holder.
+func withKeysInHolders(t *testing.T) (*clients, Home) {
+	c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
+	h := Home{"a", c.reach, func() []string { return holders }}
+	c.runAlone(func(ctx context.Context) {
+		c.grant(ctx, h, 1, "")
+		c.shards["a"].save()
+		c.put(ctx, h, 1, "x")
+		c.put(ctx, h, 1, "y")
+	})
+	if c.keys() != 2 {
+		t.Fatal("the puts failed")
+	}
+	return c, h
+}
+
+func (c *clients) keys() int64 { return c.shards["x"].Stats().Keys + c.shards["y"].Stats().Keys }
+
+func TestARevokeIsWholeWhereverItsRouterDies(t *testing.T) {
+	outcomes := map[bool]int{}
+	for steps := range 16 {
+		synctest.Test(t, func(t *testing.T) {
+			c, h := withKeysInHolders(t)
+			go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
+			synctest.Wait()
+			for range steps {
+				c.deliver(math.MaxInt32)
+			}
+			c.waiting = nil
+			revoked := c.peek("a", 1).Kind != shardapi.WholeLease
+			for _, name := range holders {
+				holder := c.shards[name]
+				holder.save()
+				if holder.restore(); revoked && holder.Stats().Keys > 0 && holder.UnsettledRevokes() == nil {
+					t.Errorf("after %d steps, a read of %s would find the key of a revoked lease", steps, name)
+				}
+			}
+			c.pass(leastIntent + leastPatience)
+			for _, name := range holders {
+				if c.runAlone(func(ctx context.Context) { c.doChores(ctx, name) }); c.shards[name].UnsettledRevokes() != nil {
+					t.Errorf("after %d steps, the reads of %s go on waiting", steps, name)
+				}
+			}
+			if outcomes[revoked]++; revoked && c.keys() != 0 || !revoked && c.keys() != 2 {
+				t.Errorf("after %d steps, %d keys are left, and the lease has ended: %t", steps, c.keys(), revoked)
+			}
+			c.pass(2 * shardapi.ResendWithin)
+		})
+	}
+	if len(outcomes) != 2 {
+		t.Errorf("the outcomes were %v", outcomes)
+	}
+}
+
+func TestAnExpiredLeaseIsNotFoundOnlyOnceItsKeysAreGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withKeysInHolders(t)
+		notFound := func() (said bool) {
+			c.runAlone(func(ctx context.Context) {
+				c.doChores(ctx, "a")
+				reply, _ := h.Revoke(ctx, admission.Ticket{}, 1, AnyGrant)
+				said = reply.Code == shardapi.LeaseNotFound
+			})
+			return said
+		}
+		c.shards["x"].down = true
+		if c.pass(2 * ttl); notFound() {
+			t.Error("the lease was not found, while a shard that is down has its key")
+		}
+		if c.shards["x"].down = false; !notFound() || c.keys() > 0 {
+			t.Errorf("the next Revoke failed, or left some of %d keys", c.keys())
+		}
+	})
+}
+
+func TestAKeepAliveIsNotConfirmedWhileAShardMayHaveAnUnlistedPart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withKeysInHolders(t)
+		c.shards["a"].recoverFromSaved()
+		for want, down := range []bool{true, false} {
+			c.shards["x"].down = down
+			if c.runAlone(func(ctx context.Context) { c.keepAlive(ctx, h, 1, "") }); c.counts["keep-alives"] != want {
+				t.Errorf("%d were confirmed, with the shard out of reach: %t", c.counts["keep-alives"], down)
+			}
+		}
+	})
+}
+
+func TestASplitGivesNoPartToALeaseThatIsRevokedBetweenItsReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withKeysInHolders(t)
+		var followed error
+		c.runAlone(func(ctx context.Context) {
+			followed = Shards(func(name string) Shard {
+				if name == h.Name {
+					c.revoke(ctx, h, 1, "")
+				}
+				return c.reach(name)
+			}).Follow(ctx, 1, "x", "y")
+		})
+		if part := c.peek("y", 1); CodeOf(followed) != shardapi.LeaseNotFound || part.Kind != shardapi.NoLease {
+			t.Errorf("the new shard has %+v: %v", part, followed)
+		}
+	})
+}
