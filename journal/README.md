@@ -43,6 +43,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [shard-clock-and-expiry](shard-clock-and-expiry.md): TTL leases expire by a clock in the log.
 - [ending-copied-leases](ending-copied-leases.md): Each shard ended its copies of other shards' leases.
 - [timing-leases-in-parts](timing-leases-in-parts.md): Each shard times its own part of another shard's lease.
+- [revoking-in-every-shard](revoking-in-every-shard.md): A Revoke is decided once, and the shards finish it.
 - [sealing-a-restricted-revoke](sealing-a-restricted-revoke.md): A restricted client's Revoke holds back puts while its keys are checked.
 - [large-reads](large-reads.md): Lists are fetched in pages, within a bound on memory.
 - [assumptions](assumptions.md): These behaviours of others' code carry our promises.

@@ -1,4 +1,4 @@
-# A far client's Revoke is refused if it is its connection's first write (partly open)
+# A far client's Revoke is refused if it is its connection's first write
 
 **Found by** an independent test of clients' records.
 
@@ -28,3 +28,5 @@ We took the test's marker off too soon. With many copies and other tests on four
 A first write had 10 ms from its client's answer, which could run out between the home's step and the parts'. It now also gets an eighth of the client's round trip: 7 of 72 failed, and 42 took four.
 With no other test beside them, 28 of 28 passed, so we have no trace of a failure. We suppose that a starved router answers a recall late, after which reads overtake it by design.
 The marker is back, and `TestALeaderHearsOfAWriteThatWaitsForAFarClient` holds the first change on a simulated clock.
+
+**Fixed** by [deciding a Revoke once for all shards](../revoking-in-every-shard.md), which no read overtakes. The test is an assertion again.

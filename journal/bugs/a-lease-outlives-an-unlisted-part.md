@@ -27,3 +27,8 @@ A put that comes before any search is given the expired part's number in place o
 **What remains.** More than 4,096 first puts among the lost writes, as in a restore of the home alone from an old backup; and keep-alives that pass over a holder while it cannot be reached.
 
 **Tests.** `TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired` and `TestTheNewestExpiredPartOutlastsAnyNumberOfOthers`.
+
+**Later,** an independent tester showed the second way with no `recover`: the home was restored alone, its router was cut off from the holder, and the key expired under 13 confirmed keep-alives.
+A keep-alive now fails until every holder has answered. Passing over one that is really down is wrong too, since its part may expire the moment it is back.
+The cost is that older leases expire if a shard stays down for their TTL from the moment of the restore. To keep it to that, the home's leader now searches for every lease at once, without waiting for a client.
+`TestAKeepAliveIsNotConfirmedWhileAShardMayHaveAnUnlistedPart` shows it. The first way remains.
