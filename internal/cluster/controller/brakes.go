@@ -15,6 +15,9 @@ import (
 // mostDoublings keeps a machine's probation to 64 times `heal_after`.
 const mostDoublings = 7
 
+// pairWaits is how many times `heal_after` two silent machines can pause healing for.
+const pairWaits = 12
+
 // examine sorts the machines by how they are.
 func (h *healer) examine() {
 	record := h.State.Healing
@@ -61,7 +64,7 @@ func (h *healer) setBrakes() {
 		h.brake.phase = catalog.Held
 	case op.Running() && op.Kind == catalog.Hold:
 		h.brake = obstacle{catalog.Held, fmt.Sprintf("it waits for `keyspace %s` to end", op.Command)}
-	case outage != "" && slices.ContainsFunc(h.silent, h.hasMovable):
+	case outage != "" && slices.ContainsFunc(h.silent, h.hasMovable) && !h.isLastingPair(h.silent):
 		h.brake = obstacle{catalog.Stuck, "it is paused, since " + outage + " do not answer: bring them back, or `keyspace drain` those that are gone for good"}
 	}
 	if outage := h.widely(h.ailing); outage != "" {
@@ -91,6 +94,11 @@ func (h *healer) widely(failed []string) string {
 		return fmt.Sprintf("%d of %d machines", len(failed), all)
 	}
 	return ""
+}
+
+// isLastingPair reports whether some silent machines are just two, and have been away for too long to wait for. Even a small cluster can lose two by chance.
+func (h *healer) isLastingPair(silent []string) bool {
+	return len(silent) == 2 && min(h.Contacts[silent[0]].Unanswered, h.Contacts[silent[1]].Unanswered) >= pairWaits*h.wait
 }
 
 func (h *healer) hasMovable(machine string) bool {
