@@ -25,6 +25,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [kubelets-on-separate-machines](kubelets-on-separate-machines.md): 60,000 nodes stored the whole flood through twelve gateways, and the drill's own watcher of their Leases fell behind.
 - [a-storm-of-registrations](a-storm-of-registrations.md): The apiserver's cache of Leases blinded the controller manager, so the store now serves those watches.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
+- [checking-the-operators-word](checking-the-operators-word.md): The gateway tests its audit policy and order of authorizers against each apiserver's counters.
 - [gateway-loops](gateway-loops.md): A few loops serve all nodes, and take the whole flood.
 - [gateway-rhythm](gateway-rhythm.md): A node's socket is read first when its renewal is due.
 - [what-clients-send](what-clients-send.md): Tokens, reads of Leases and more shapes are served directly, and a real kubelet was run.
