@@ -32,6 +32,7 @@ A survivor that is behind may also lack the holder's key outright, with the same
 **The second fix: a trail.** The wrong guess was that such a list must keep the newest directives. A replica that dies holds only entries from just after the last directive that it logged, so it needs the oldest.
 From cluster version 10 a ledger keeps the directives that have left its queue and that some replica lacks, and stops adding at 64 KiB (`trail.go`). `followable` reads those before the queue.
 The two histories above then leave different disks. That test still runs at version 9, where it holds.
+So does `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`. With a trail, one long range delete takes its snapshot to 8,902,880 bytes, which is over its bound.
 
 **Still open.** If the ordering group is recovered too, its survivor's directives may never have been committed, so they are not followed. And a trail that one absent replica has filled has no room for a second that goes later.
 With three replicas that needs the first to be back in the majority before it is known to have the whole log; with five, two may simply be down.
