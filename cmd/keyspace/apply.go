@@ -16,10 +16,10 @@ import (
 
 func applyCommand() *cobra.Command {
 	return changeCommand("apply", "Change the running cluster to match the cluster file", 0,
-		func(_ context.Context, client *adminapi.Client, healed change.Healed, _ []string) ([]topology.Edit, error) {
+		func(_ context.Context, client *adminapi.Client, healed *change.Healed, _ []string) ([]topology.Edit, error) {
 			takes := func(m *topology.Machine) bool { return !healed.Spares(m) }
-			if healed.Edits != nil {
-				return append(healed.Edits, topology.SpreadingStripesTo(takes)), nil
+			if healed.HasMoved() {
+				return []topology.Edit{topology.SpreadingStripesTo(takes)}, nil
 			}
 			c, err := client.Cluster.Arrived()
 			if err != nil {
@@ -31,27 +31,28 @@ func applyCommand() *cobra.Command {
 
 func moveReplicaCommand() *cobra.Command {
 	return changeCommand("move-replica REPLICA MACHINE", "Move a replica to another machine", 2,
-		func(_ context.Context, _ *adminapi.Client, healed change.Healed, args []string) ([]topology.Edit, error) {
-			return append(healed.Edits, topology.MoveReplica(args[0], args[1])), nil
+		func(_ context.Context, _ *adminapi.Client, _ *change.Healed, args []string) ([]topology.Edit, error) {
+			return []topology.Edit{topology.MoveReplica(args[0], args[1])}, nil
 		})
 }
 
 func drainCommand() *cobra.Command {
 	return changeCommand("drain MACHINE", "Move everything off a machine, to the others", 1,
-		func(ctx context.Context, client *adminapi.Client, healed change.Healed, args []string) ([]topology.Edit, error) {
-			return append(healed.Edits, topology.Drain(args[0], client.SilentMachines(ctx)...)), nil
+		func(ctx context.Context, client *adminapi.Client, _ *change.Healed, args []string) ([]topology.Edit, error) {
+			return []topology.Edit{topology.Drain(args[0], client.SilentMachines(ctx)...)}, nil
 		})
 }
 
 func replaceMachineCommand() *cobra.Command {
 	return changeCommand("replace-machine OLD NEW", "Give all that a machine runs, dead or alive, to a new one", 2,
-		func(_ context.Context, client *adminapi.Client, healed change.Healed, args []string) ([]topology.Edit, error) {
+		func(_ context.Context, client *adminapi.Client, healed *change.Healed, args []string) ([]topology.Edit, error) {
 			if c := client.Cluster; c.Machine(args[0]) == nil && c.Generation == 0 { // so no earlier run has dropped it
 				return nil, fmt.Errorf("%q is not in the file's machines", args[0])
 			} else if c.Machine(args[0]) == nil {
 				fmt.Fprintf(os.Stderr, "the file has no machine %q, so nothing is replaced: this only finishes an earlier change\n", args[0])
 			}
-			return append([]topology.Edit{topology.ReplaceMachine(args[0], args[1])}, healed.Edits...), nil // so it also gets what healing has taken off the old one
+			healed.Replaced = args[0]
+			return []topology.Edit{topology.ReplaceMachine(args[0], args[1])}, nil
 		})
 }
 
@@ -63,7 +64,7 @@ func cancelCommand() *cobra.Command {
 }
 
 // changeCommand returns a command that edits the cluster file and applies it.
-func changeCommand(use, short string, arguments int, edits func(ctx context.Context, client *adminapi.Client, healed change.Healed, args []string) ([]topology.Edit, error)) *cobra.Command {
+func changeCommand(use, short string, arguments int, edits func(ctx context.Context, client *adminapi.Client, healed *change.Healed, args []string) ([]topology.Edit, error)) *cobra.Command {
 	var cluster clusterFlags
 	var o change.ApplyOptions
 	cmd := &cobra.Command{
@@ -87,12 +88,15 @@ func changeCommand(use, short string, arguments int, edits func(ctx context.Cont
 			if o.Healed, err = change.AskHealed(cmd.Context(), client); err != nil {
 				return err
 			}
-			edits, err := edits(cmd.Context(), client, o.Healed, args)
+			edits, err := edits(cmd.Context(), client, &o.Healed, args)
 			if err != nil {
 				return err
 			}
 			text, err := os.ReadFile(config)
 			saved := text
+			if err == nil {
+				text, err = o.Healed.TakeIn(text, cmd.OutOrStdout())
+			}
 			if err == nil && edits != nil {
 				text, err = topology.Plan(text, edits...)
 			}

@@ -150,6 +150,11 @@ func (c Change) placeEditions(f file, outgoings map[string]outgoing, kept []*Sha
 			}
 		}
 	}
+	for id, r := range c.To.replicas {
+		if stripe := c.From.shards[r.Shard.Name]; stripe != nil && stripe.Whole != nil && outgoings[stripe.Whole.Name].Stripes > 0 && c.From.WantedOn(id) == "" {
+			places[id] = r.Machine.Name // a running stripe gains it, and the new stripes may take its port
+		}
+	}
 	maps.Copy(f.Placement, places)
 	all := maps.Clone(f.Placement) // the first build drops the places of outgoing stripes
 	wanted, err := build(&source{file: f, reserved: c.From.Addresses()}, "", nil)

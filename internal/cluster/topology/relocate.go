@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"go.yaml.in/yaml/v3"
 )
 
 // These let the catalog's controller change the placement, one process at a time.
@@ -96,17 +94,4 @@ func (c *Cluster) ZoneGain(group *Shard, from, to *Machine) (gain int, may bool)
 		}
 	}
 	return gain, gain >= 0 && slices.Contains(cmp.Or(group.Whole, group).candidates, to)
-}
-
-// AsHealed brings an operator's file up to date. A process that it has on a machine which healing has taken that off goes where a running cluster has it.
-func AsHealed(running *Cluster, left map[string][]string) Edit {
-	return func(top *yaml.Node, c *Cluster) error {
-		places := maps.Clone(c.file.Placement)
-		for id, machines := range left {
-			if slices.Contains(machines, c.WantedOn(id)) && c.Machine(running.WantedOn(id)) != nil {
-				c.repin(places, id, running.PinsOf(id))
-			}
-		}
-		return set(top, "placement", places, "")
-	}
 }

@@ -90,11 +90,15 @@ func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o Appl
 
 // notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
 func (s *session) notes() []topology.Edit {
-	notes := []topology.Edit{topology.SetGeneration(s.cluster.Generation), topology.SetEditions(s.cluster), topology.SetMembers(s.cluster)}
+	notes := layoutNotes(s.cluster)
 	if s.client.Trust != nil {
 		notes = append(notes, topology.SetRemoved(s.state.Removed))
 	}
 	return notes
+}
+
+func layoutNotes(running *topology.Cluster) []topology.Edit {
+	return []topology.Edit{topology.SetGeneration(running.Generation), topology.SetPlaces(running), topology.SetEditions(running), topology.SetMembers(running)}
 }
 
 // review says what a change will do, and refuses one that would cause an outage.

@@ -1,7 +1,11 @@
 package change
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"maps"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
@@ -11,24 +15,63 @@ import (
 
 // Healed is what healing has done to a cluster since the operator's file was written.
 type Healed struct {
-	// Edits put its moves into that file. There are none if it has made none.
-	Edits  []topology.Edit
-	record catalog.Healing
+	// Replaced names a machine whose successor also gets what healing has taken off it.
+	Replaced string
+
+	running *topology.Cluster // nil if no machine has a catalog
+	record  catalog.Healing
 }
 
 // AskHealed reads the latest copy of the catalog. It finds nothing if there is none, and leaves it to Apply to say so.
-func AskHealed(ctx context.Context, client *adminapi.Client) (Healed, error) {
-	state := client.Catalog().Latest(ctx).State
-	h := Healed{record: state.Healing}
-	if h.record.Moves() == 0 {
-		return h, nil
+func AskHealed(ctx context.Context, client *adminapi.Client) (h Healed, err error) {
+	if state := client.Catalog().Latest(ctx).State; state.Revision > 0 {
+		h.record = state.Healing
+		h.running, err = client.Cluster.ParseLater([]byte(state.File))
 	}
-	running, err := client.Cluster.ParseLater([]byte(state.File))
-	if err != nil {
-		return h, err
+	return h, err
+}
+
+// HasMoved reports whether healing has moved any process.
+func (h Healed) HasMoved() bool { return h.record.Moves() > 0 }
+
+// TakeIn returns the operator's file with healing's moves in it, and says which entries those replace.
+func (h Healed) TakeIn(text []byte, out io.Writer) ([]byte, error) {
+	own, err := topology.Parse(text)
+	if err != nil || h.running == nil {
+		return text, err
 	}
-	h.Edits = []topology.Edit{topology.AsHealed(running, h.record.Left)}
-	return h, (topology.Change{From: running, To: client.Cluster}).CheckMoves() // an edit pins every process, which would hide such a move
+	var moved []string
+	for _, id := range h.outdated(own) {
+		from, now := own.WantedOn(id), h.running.WantedOn(id)
+		// The generation began with the first machine that the process left. A later one is an edit, unless the file is a machine's copy.
+		switch stale := from == h.record.Left[id][0] || own.HasPinnedPort(id) && slices.Contains(h.record.Dead, from); {
+		case from == h.Replaced || now == h.Replaced:
+		case from == now:
+			moved = append(moved, id)
+		case stale:
+			moved = append(moved, id)
+			fmt.Fprintf(out, "%s stays on %s, where healing has put it, though the file has it on %s\n", id, now, from)
+		case own.HasPinnedPort(id):
+			return nil, fmt.Errorf("the file has %[1]s on %[2]s, where healing had it for a while, and it now runs on %[3]s: in `placement`, write `%[1]s: %[2]s` with no port to move it, or `%[1]s: %[3]s` to leave it",
+				id, from, now)
+		}
+	}
+	planned, err := topology.PlanBeside(text, h.running, moved)
+	if err == nil && (h.HasMoved() || !bytes.Equal(planned, text)) {
+		err = (topology.Change{From: h.running, To: own}).CheckMoves() // a plan pins every process, which would hide such a move
+	}
+	return planned, err
+}
+
+// outdated returns the processes that healing has moved, and that a file has on one of the machines where they have been.
+func (h Healed) outdated(file *topology.Cluster) (ids []string) {
+	for _, id := range slices.Sorted(maps.Keys(h.record.Left)) {
+		from, now := file.WantedOn(id), h.running.WantedOn(id)
+		if (from == now && !file.HasPinnedPort(id) || slices.Contains(h.record.Left[id], from)) && file.Machine(now) != nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // Spares reports whether a machine is left empty on purpose. Healing fills it again once it is sound.
