@@ -23,14 +23,10 @@ func Found(cluster *topology.Cluster, id, dataDir string) error {
 
 // FoundNewest is Found for a new cluster. That has no older build to go back to, so its first leader puts the newest version in force.
 func FoundNewest(cluster *topology.Cluster, id, dataDir string) error {
-	if err := Found(cluster, id, dataDir); err != nil || version.Newest == version.Oldest {
+	if err := Found(cluster, id, dataDir); err != nil {
 		return err
 	}
-	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, cluster.Replica(id))})
-	if err != nil {
-		return err
-	}
-	return errors.Join(log.Require(version.Newest), log.Close())
+	return RequireVersion(cluster, id, dataDir, version.Newest)
 }
 
 func writeEmpty(group *topology.Shard) func(io.Writer) error {

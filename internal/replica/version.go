@@ -2,11 +2,14 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"sync/atomic"
 
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -66,6 +69,18 @@ func (g *versionGate) stamp(entry []byte, inForce version.Number) []byte {
 		return n.Stamp(entry)
 	}
 	return entry
+}
+
+// RequireVersion has the first leader of a replica that was just founded put a version in force.
+func RequireVersion(cluster *topology.Cluster, id, dataDir string, n version.Number) error {
+	if n <= version.Oldest {
+		return nil
+	}
+	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, cluster.Replica(id)), WillReadSnapshot: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Require(n), log.Close())
 }
 
 // raiseVersion serves POST /version?to=N, which has a leader put a version in force. It may be repeated, and a late one does nothing.

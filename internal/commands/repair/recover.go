@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 const (
@@ -127,10 +128,11 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 		return fmt.Errorf("%w: the only replica of %s holds no data: to restart the shard with no keys, repeat with --accept-data-loss", errUnconfirmed, shard.Name)
 	}
 	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
+	inForce := version.First
 	for _, other := range client.Cluster.Shards {
 		for _, s := range survey(ctx, client, other) {
 			if s != nil {
-				epoch = max(epoch, s.Epoch+1)
+				epoch, inForce = max(epoch, s.Epoch+1), max(inForce, s.ClusterVersion)
 			}
 		}
 	}
@@ -138,7 +140,13 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 		return err
 	}
 	say("restarting %s with no keys", shard.Name)
-	return awaitRecovery(ctx, client, shard, say)
+	if err := awaitRecovery(ctx, client, shard, say); err != nil {
+		return err
+	}
+	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/version?to=", inForce), nil, nil); err != nil {
+		say("%s has yet to take cluster version %d, so run `keyspace finalize`: %v", shard.Name, inForce, err)
+	}
+	return nil
 }
 
 func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
