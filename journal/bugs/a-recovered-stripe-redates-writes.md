@@ -32,7 +32,7 @@ A survivor that is behind may also lack the holder's key outright, with the same
 **The second fix: a trail.** The wrong guess was that such a list must keep the newest directives. A replica that dies holds only entries from just after the last directive that it logged, so it needs the oldest.
 From cluster version 10 a ledger keeps the directives that have left its queue and that some replica lacks, and stops adding at 64 KiB (`trail.go`). `followable` reads those before the queue.
 The two histories above then leave different disks. That test still runs at version 9, where it holds.
-So does `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`. With a trail, one long range delete takes its snapshot to 8,902,880 bytes, which is over its bound.
+So does `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`. With my first trail, one long range delete took its snapshot to 8,902,880 bytes, over its bound. So a trail leaves out a delete that does not fit.
 
 **Still open.** If the ordering group is recovered too, its survivor's directives may never have been committed, so they are not followed. And a trail that one absent replica has filled has no room for a second that goes later.
 With three replicas that needs the first to be back in the majority before it is known to have the whole log; with five, two may simply be down.
@@ -42,4 +42,4 @@ With three replicas that needs the first to be back in the majority before it is
 A throwaway test played 1,500 random histories under both rules, with repeated recoveries, deposed leaders, exclusions, leases and range deletes. No key ever had two values at one revision.
 Four ended with other keys. In those the stripe now had a range delete as it was first issued, so it could pass that on when the ordering group was recovered later.
 
-**Cost.** One byte in a claim. The trail encodes each directive once more, and adds a snapshot record of up to 64 KiB for each stripe, or one directive more. Its time was not measured.
+**Cost.** One byte in a claim. The trail encodes each directive once more, and adds a snapshot record of up to 64 KiB for each stripe, or one list of leases more. Its time was not measured.

@@ -20,7 +20,7 @@ func (l *ledger) extendTrail(r *shardapi.Report) {
 	if l.trail.forget(r.Everywhere, 0); l.trail.first() <= r.Everywhere {
 		l.trail = nil
 	}
-	for i := 0; i < len(l.queue) && l.queue[i].Number <= r.Logged && len(l.trail) < mostTrailBytes; i++ {
+	for i := 0; i < len(l.queue) && l.queue[i].Number <= r.Logged && len(l.trail)+sizeOfDirectives(l.queue[i]) <= mostTrailBytes; i++ {
 		if l.queue[i].Number > r.Everywhere {
 			l.trail = l.queue[i].Append(l.trail)
 		}

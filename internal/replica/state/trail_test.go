@@ -83,3 +83,11 @@ func TestATrailEndsOnceEveryReplicaHasIt(t *testing.T) {
 	s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
 	same(t, "its bytes", len(s.ordering.ledgers[0].trail), 0)
 }
+
+func TestATrailLeavesOutALongRangeDelete(t *testing.T) {
+	s := newestStripedShard(t, 1)
+	s.deleteElsewhere(shardapi.PageBytes)
+	if size := len(s.ordering.ledgers[0].trail); size > mostTrailBytes {
+		t.Errorf("it has %d bytes", size)
+	}
+}
