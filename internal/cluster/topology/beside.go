@@ -40,7 +40,7 @@ func (c *Cluster) beside(running *Cluster, moved []string) (*Cluster, error) {
 			if r != nil && own.port == 0 && c.Generation < running.Generation { // an earlier command gave it a port, and could not save that
 				s.Placement[name] = running.file.Placement[name]
 			}
-		case name == hostListener(machine): // it listens already
+		case name == hostListener(machine), running.ReplicaOn(name, machine) != nil: // it listens already
 		case moved != nil && own.machine == nil:
 			s.loose[name] = machine
 		case moved != nil && own.port == 0, r != nil && (slices.Contains(s.reserved, r.Address) || slices.Contains(s.reserved, r.AdminAddress)) && running.Machine(machine) != nil:

@@ -107,3 +107,17 @@ func TestAnEditThatNamesAFormerStandInIsNotDropped(t *testing.T) {
 		t.Error("the edit was dropped")
 	}
 }
+
+// A repeat of a command that was killed before it saved the file must arrive at the same target.
+func TestAReplicaThatIsLeavingKeepsItsEntry(t *testing.T) {
+	c := newHealedCluster(t, 1)
+	drained, err := topology.Plan([]byte(c.text), topology.Drain("m1"))
+	c.must(err)
+	target, err := topology.Parse(drained)
+	c.must(err)
+	c.running, err = topology.Change{From: c.running, To: target.WithGeneration(1)}.FirstStep()
+	c.must(err)
+	if text, err := c.TakeIn([]byte(c.text), io.Discard); err != nil || string(text) != c.text {
+		t.Errorf("%v, and the file has become:\n%s", err, text)
+	}
+}
