@@ -200,9 +200,7 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
 		epoch := max(shard.Epoch+1, first, uint64(max(began.Unix(), 0)))
-		if err = replica.FoundFrom(cluster, id, dataDir, epoch, write); err == nil {
-			err = replica.RequireVersion(cluster, id, dataDir, manifest.clusterVersion(dir))
-		}
+		err = foundAt(manifest.clusterVersion(dir), cluster, id, dataDir, epoch, write)
 		switch {
 		case err != nil:
 		case lacked:

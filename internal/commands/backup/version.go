@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"io"
 	"path/filepath"
 
 	"github.com/klauspost/compress/s2"
 
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -26,4 +29,11 @@ func (m Manifest) clusterVersion(dir string) version.Number {
 		}
 	}
 	return highest
+}
+
+func foundAt(n version.Number, cluster *topology.Cluster, id, dataDir string, epoch uint64, writeState func(io.Writer) error) error {
+	if err := replica.FoundFrom(cluster, id, dataDir, epoch, writeState); err != nil {
+		return err
+	}
+	return replica.RequireVersion(cluster, id, dataDir, n)
 }
