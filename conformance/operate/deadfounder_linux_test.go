@@ -3,10 +3,12 @@ package operate
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestASplitEndsThoughAMachineDiedAsItBegan(t *testing.T) {
@@ -27,6 +29,19 @@ func TestASplitEndsThoughAMachineDiedAsItBegan(t *testing.T) {
 	f.stop("a")
 	expect(t, client, sales+"early", "v")
 	expect(t, client, sales+"late", "v")
+}
+
+func TestAClusterIsBackedUpThoughASplitWasInterrupted(t *testing.T) {
+	t.Parallel()
+	f, _ := foundWithSpares(t, 3, "a", "b", "c")
+	begun, err := f.file().BeginSplit(topology.NewShard{Name: "sales", Prefix: sales})
+	check(t, err)
+	f.push(begun)
+	out, err := f.Run("backup", filepath.Join(t.TempDir(), "backup"), "--dir", filepath.Join(f.Dir, "edge"))
+	if err != nil && !strings.Contains(out+err.Error(), "is being split off") {
+		t.Fatal(err, out)
+	}
+	knownbug.Shows(t, "An interrupted split blocks backups", err)
 }
 
 func TestHealingPassesOverAMachineWhoseDataDiskHasGone(t *testing.T) {
