@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -159,10 +160,34 @@ func TestAnImportLeavesNoResourceInTheMainEtcd(t *testing.T) {
 	honoured, exact := "--etcd-servers-overrides=/endpoints#"+other, "--override=/registry/services/endpoints/="+other
 	refuse(t, cluster, `"/registry/jobs/shop/a"`, append(importing, honoured+",batch.volcano.sh/jobs#"+other, exact, "--override=/registry/jobs/="+other)...)
 	refuse(t, cluster, `"/registry/services/specs/shop/a"`, append(importing, honoured, "--override=/registry/services/="+other)...)
+	refuse(t, cluster, "two etcds for endpoints", append(importing, honoured+",example.com/endpoints#https://b:2379", exact)...)
 	succeed(t, cluster, append(importing, honoured, exact)...)
 	for _, key := range []string{"jobs", "services/specs", "services/endpoints"} {
 		if must(cluster.Client("").Get(t.Context(), "/registry/"+key+"/shop/a"))(t).Count != 1 {
 			t.Errorf("%s were left behind", key)
 		}
+	}
+}
+
+// The Job is written as soon as the shards close for the load, which follows the first check of the overrides.
+func TestAnImportChecksItsOverridesAgainBehindTheFence(t *testing.T) {
+	t.Parallel()
+	const job = "/registry/jobs/shop/a"
+	cluster := start(t, small)
+	from, target := startControlPlane(t, cluster, map[string]string{}), cluster.Client("")
+	source := cluster.Dial(nil, from)
+	single(source).fill(t, 2000, 1000)
+	must(target.Get(t.Context(), job))(t)
+	written := make(chan error, 1)
+	go func() {
+		for closed := error(nil); closed == nil; {
+			_, closed = target.Get(t.Context(), job)
+		}
+		_, err := source.Put(t.Context(), job, "x")
+		written <- err
+	}()
+	out, err := command{args: []string{"import", "--cut-over", noOverrides, "--from", from, "--override=/registry/jobs/=" + cluster.StartEtcd(0)}}.run(t, cluster)
+	if tooLate := <-written; tooLate == nil && (err == nil || !strings.Contains(out, job)) {
+		t.Errorf("the import did not refuse to leave the Job behind: %v\n%s", err, out)
 	}
 }

@@ -114,7 +114,7 @@ func TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver(t *testing.T)
 
 func (f *fleet) expectFirstGeneration(name string) {
 	f.t.Helper()
-	if own := read(f.t, filepath.Join(f.Dir, name, "cluster.yaml")); strings.Contains(own, "generation: 1") {
+	if own := read(f.t, filepath.Join(f.Dir, name, "cluster.yaml")); f.fileOn(name).Generation != 0 {
 		f.t.Fatal(name, "has taken the abandoned file:\n", own)
 	}
 }

@@ -179,13 +179,17 @@ func TestAStripedShardIsRestoredWholeOrNotAtAll(t *testing.T) {
 			f.start(name, "--restore", saved)
 		}
 		f.startEach(missed)
-		f.expectNeverStarts(f.file().Replica("pods-s1-1").AdminAddress)
-		out, _ := f.Run("status", "--config", f.ConfigFile)
-		expectWords(t, out, "restore them too")
+		f.waitUntil("status to say what pods-s1 waits for", func() bool {
+			out, _ := f.Run("status", "--config", f.ConfigFile)
+			return strings.Contains(out, "restore them too")
+		})
+		if time.Sleep(twoRoundsOfAsking); f.hasRun("pods-s1") {
+			t.Fatal("one stripe has begun alone")
+		}
 
 		f.wipe(missed...)
 		f.start("a", "--restore", saved)
-		f.waitUntil("the restore to be whole", func() bool { return listening(f.file().Replica("pods-s1-1").AdminAddress) })
+		f.waitUntil("the restore to be whole", func() bool { return f.hasRun("pods-s1") })
 		f.start("b", "--restore", saved)
 		eachKey(expect, "saved")
 	}

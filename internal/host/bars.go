@@ -35,8 +35,6 @@ func (l *Local) barred(m topology.Process) string {
 		return "its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + m.Machine.Name + "`"
 	case isReplica(m) && slices.Contains(l.taken.Renumbered, m.Machine.Name):
 		return "it has a new address, which a peer's machine has yet to learn: bring that back, or start a machine with an empty directory under its name"
-	case isReplica(m) && slices.Contains(l.restoration.Waiting, m.Shard.Served().Name):
-		return awaitsStripes
 	case isReplica(m):
 		return ""
 	case l.leftBehind != "":

@@ -13,22 +13,21 @@ import (
 	"sync"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // Each Raft group decides alone whether most of it has been restored. If a striped shard's groups are on
 // different machines they may decide differently, and the shard would have keys of two times.
 //
-// Invariant: no restored replica of such a shard starts until some machine has seen that most of every group waits with one backup.
-
-const awaitsStripes = "it is restored, and waits until most replicas of each stripe of its shard, and of the ordering group, are restored from the same backup: " +
-	"stop the shard's other machines, and restore them too"
+// Invariant: no restored replica of such a shard founds its group until some machine has seen that most of every group waits with one backup.
 
 // A restoration is what a directory says of the restore that founded it. It is replaced, and never changed.
 type restoration struct {
 	Backup uint64 `json:"backup"` // the same for all its copies
 	Token  uint64 `json:"token"`  // drawn by this directory
-	// Waiting has the shards whose replicas here have yet to start.
+	// Waiting has the shards whose replicas here are held: see replica.HoldFile.
 	Waiting []string `json:"waiting"`
 	// Fellows has, by shard, the tokens of the directories with which this one has found its restore whole.
 	Fellows map[string][]uint64 `json:"fellows"`
@@ -63,12 +62,19 @@ func (l *Local) openRestoration(o MachineOptions) error {
 		if err != nil {
 			return &fs.PathError{Op: "read", Path: l.dir.path(restorationFile), Err: err}
 		}
-		return nil
+		return l.releaseHeld()
 	}
 	r := restoration{Backup: o.Backup, Token: rand.Uint64(), Fellows: map[string][]uint64{}}
 	for _, own := range l.ownReplicas() {
 		files, _ := os.ReadDir(l.dir.dataDir(own.ID)) // with none, it copies a shard that runs on
-		if shard := own.Shard.Served(); isSpread(shard) && len(files) > 0 && !slices.Contains(r.Waiting, shard.Name) {
+		shard := own.Shard.Served()
+		if !isSpread(shard) || len(files) == 0 {
+			continue
+		}
+		if err := l.dir.writeFile(replica.HoldFile(l.dir.dataDir(own.ID)), nil); err != nil {
+			return err
+		}
+		if !slices.Contains(r.Waiting, shard.Name) {
 			r.Waiting = append(r.Waiting, shard.Name)
 		}
 	}
@@ -83,8 +89,29 @@ func (l *Local) saveRestoration(r restoration) error {
 	if err == nil {
 		err = l.dir.writeFile(l.dir.path(restorationFile), text)
 	}
-	if err == nil {
-		l.restoration = r
+	if err != nil {
+		return err
+	}
+	l.restoration = r
+	return l.releaseHeld()
+}
+
+// heldOf returns the directories of the site's replicas of a shard that are held.
+func (s *site) heldOf(shard string) (dirs []string) {
+	for _, own := range s.ownReplicas() {
+		if dir := s.dir.dataDir(own.ID); own.Shard.Served().Name == shard && replica.IsHeld(dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
+}
+
+// releaseHeld lets the shards begin whose restore has been found whole.
+func (l *Local) releaseHeld() (err error) {
+	for shard := range l.restoration.Fellows {
+		for _, dir := range l.heldOf(shard) {
+			err = errors.Join(err, os.Remove(replica.HoldFile(dir)))
+		}
 	}
 	return err
 }
@@ -99,7 +126,7 @@ func (l *Local) awaitFellows(ctx context.Context) {
 		now := l.standing.Load()
 		for _, name := range now.restoration.Waiting {
 			var fellows []uint64
-			if shard := now.site.cluster.Shard(name); shard != nil {
+			if shard := now.site.cluster.Shard(name); shard != nil && len(now.site.heldOf(name)) > 0 { // they may have moved away
 				if fellows = l.findFellows(ctx, now, shard); fellows == nil {
 					continue
 				}
@@ -129,7 +156,7 @@ func (l *Local) findFellows(ctx context.Context, now *standing, shard *topology.
 				waiting, fellows = waiting+1, append(fellows, r.Token)
 			case slices.Contains(r.Fellows[shard.Name], own.Token):
 				return r.Fellows[shard.Name]
-			case len(r.Fellows[shard.Name]) > 0 && slices.Contains(machines, l.address) && l.isUnbegun(ctx, group):
+			case len(r.Fellows[shard.Name]) > 0 && slices.Contains(machines, l.address) && l.isUnbegun(ctx, group, address):
 				return r.Fellows[shard.Name] // this machine is restored late, and its peer waits for it
 			}
 		}
@@ -142,8 +169,14 @@ func (l *Local) findFellows(ctx context.Context, now *standing, shard *topology.
 }
 
 // isUnbegun tells a group that waits for its last founder from one that an earlier restore of the same backup began.
-func (l *Local) isUnbegun(ctx context.Context, group *topology.Shard) bool {
-	founders, ran := l.client.Patient().DescribeShard(ctx, group).Founders()
+// The replica on the machine with that address must say so itself.
+func (l *Local) isUnbegun(ctx context.Context, group *topology.Shard, address string) bool {
+	status := l.client.Patient().DescribeShard(ctx, group)
+	_, ran := status.Founders()
+	status.Replicas = slices.DeleteFunc(status.Replicas, func(s adminapi.ReplicaStatus) bool {
+		return !slices.ContainsFunc(group.Replicas, func(r *topology.Replica) bool { return r.ID == s.ID && r.Machine.AdminAddress == address })
+	})
+	founders, _ := status.Founders()
 	return founders > 0 && !ran
 }
 

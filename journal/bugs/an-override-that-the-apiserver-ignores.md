@@ -9,6 +9,9 @@
 **Fix.** Such a key counts as a leftover only if the other etcd has keys of the same resource. Otherwise the import refuses, and names it.
 A table of what the apiserver honours would differ by its version. Refusing every leftover would have stopped imports that work today, which two tests have.
 
+An independent tester of that fix found two more ways. A key could be written after the check, so it is now repeated behind the fence (`TestAnImportChecksItsOverridesAgainBehindTheFence`).
+And two items with one resource's name were taken for one, so the second etcd was never read. Those are refused.
+
 **Test.** `TestAnImportLeavesNoResourceInTheMainEtcd`, which failed without it.
 
 **Cost.** A few reads of one key. Leftovers of a resource that is now empty must be deleted first.

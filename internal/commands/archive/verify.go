@@ -61,10 +61,10 @@ func Verify(ctx context.Context, s Storage, progress io.Writer) error {
 	return errors.Join(faults...)
 }
 
-// stillHas reports whether a shard is in the latest setting. A restore may have gone back to before its split.
+// stillHas reports whether the latest setting follows a shard. A restore may have gone back to before its split.
 func (c contents) stillHas(ctx context.Context, s Storage, shard string) bool {
-	_, cluster, err := c.settingAt(ctx, s, stampNow()+c.newest)
-	return err != nil || cluster.Shard(shard) != nil
+	latest, cluster, err := c.settingAt(ctx, s, stampNow()+c.newest)
+	return err != nil || cluster.Shard(shard) != nil && !latest.LeftOut.coversAll(cluster.Ownership(cluster.Shard(shard)))
 }
 
 // A span is a run of segments, such that a shard can be restored to any time from its first to its last.

@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -84,6 +85,11 @@ func (m *importer) checkLeases(ctx context.Context) error {
 // settle gives every lease, with keys or not, its time in each shard that is still loading.
 // Any other lease there has ended in etcd since it was copied, and is left no time, whatever an earlier run gave it.
 func (m *importer) settle(ctx context.Context) error {
+	if m.standBy != nil { // this run has just raised the fence, and keys may have been written since its first look
+		if err := cmp.Or(m.checkNoneLeftOut(ctx), m.checkOverridesAreWhole(ctx)); err != nil {
+			return err
+		}
+	}
 	if err := m.checkLeases(ctx); err != nil {
 		return err
 	}

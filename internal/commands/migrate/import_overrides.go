@@ -41,12 +41,16 @@ func (m *importer) checkNoneLeftOut(ctx context.Context) error {
 			"copy their --etcd-servers-overrides to this command, or add --etcd-servers-overrides=none if they have no such flag")
 	}
 	var flagged []string
+	servers := map[string]string{} // by prefix
 	for item := range strings.SplitSeq(m.options.ServersOverrides, ",") {
 		parts := overrideItem.FindStringSubmatch(item)
 		if parts == nil {
 			return fmt.Errorf("--etcd-servers-overrides has %q: want group/resource#URLS as kube-apiserver takes it, or none", item)
 		}
 		prefix := m.cluster.EtcdPrefix + cmp.Or(keyNames[parts[1]], parts[1]) + "/"
+		if servers[prefix] = cmp.Or(servers[prefix], parts[2]); servers[prefix] != parts[2] {
+			return fmt.Errorf("--etcd-servers-overrides has two etcds for %s: leave out the item of the custom resource, which kube-apiserver ignores", parts[1])
+		}
 		if flagged = append(flagged, prefix); !m.etcds.overrides(prefix) {
 			return fmt.Errorf("the apiservers keep %s in another etcd: add --override %s=%s", parts[1], prefix, strings.ReplaceAll(parts[2], ";", ","))
 		}

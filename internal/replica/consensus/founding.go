@@ -24,6 +24,9 @@ func (r *recovery) awaitsRestoredPeers() bool { return r.founding() && r.Epoch !
 // A replica that has restarted since its group began takes no notice, since it may have forgotten entries too.
 func (n *Node) FoundByMajority(ticks int) { n.recovery.excuseUntil = n.now + ticks }
 
+// HoldFounding keeps a restored replica from agreeing on a history for as long as held says so.
+func (n *Node) HoldFounding(held func() bool) { n.recovery.onHold = held }
+
 // excuses reports whether this replica may go on without so many members.
 func (r *recovery) excuses(missing int) bool {
 	return r.now < r.excuseUntil && r.unbroken && !r.lost && missing < r.members.quorum()
@@ -60,6 +63,9 @@ func (r *recovery) meetFounders(reports map[uint64]heardReport) bool {
 		r.waitForAbsent(absent)
 	case founders < r.members.quorum():
 		r.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(r.members.voters)))
+	case r.onHold != nil && r.onHold():
+		r.waitFor("restored, and waiting until most replicas of each stripe of its shard, and of the ordering group, are restored from the same backup: " +
+			"stop the shard's other machines, and restore them too. Or join what is left by `keyspace recover`")
 	case named != r.History:
 		r.enter(named, nil)
 	}

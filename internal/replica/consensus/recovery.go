@@ -63,6 +63,7 @@ type recovery struct {
 	// If it has run ever since its log held only what it was founded with: see FoundByMajority.
 	unbroken    bool
 	excuseUntil int
+	onHold      func() bool // see HoldFounding
 
 	// If this replica started with a seal.
 	startedAt time.Time
