@@ -50,3 +50,24 @@ func TestAShortDeadlineIsNotTakenForAnOutage(t *testing.T) {
 		t.Errorf("%d calls were refused with no retry-after-ms", bare)
 	}
 }
+
+func TestALeasedPutsShortDeadlineIsNotTakenForAnOutage(t *testing.T) {
+	t.Parallel()
+	client := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"}).Client("")
+	const id = 7 // a chosen ID, for which each put takes steps in both shards
+	must(t, grantID(within(t), client, id, 600))
+	terms := func() uint64 {
+		return get(t, client, podKey).Header.RaftTerm + get(t, client, defaultKey).Header.RaftTerm
+	}
+	before, leaderless := terms(), 0
+	for i := range 4000 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(1+i%40)*25*time.Microsecond)
+		_, err := pb.NewKVClient(client.ActiveConnection()).Put(ctx, &pb.PutRequest{Key: []byte(podKey), Lease: id})
+		if cancel(); errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+			leaderless++
+		}
+	}
+	if leaderless > 0 && terms() == before {
+		t.Errorf("%d puts were told that there was no leader", leaderless)
+	}
+}

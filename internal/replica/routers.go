@@ -80,6 +80,7 @@ type intake struct {
 	request  etcdwire.Request
 	received proposer.Batch
 	refused  bool
+	leases   leaseRation
 	ttls     map[int64]time.Duration // of the TTL leases lately seen
 }
 
@@ -176,7 +177,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if in.stripe != nil && op != shardapi.OpMirror && op != shardapi.OpOpenSession && in.stripe.mirrors() {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
-	if in.stripingRefuses(&w.Command) {
+	if in.stripingRefuses(&w.Command) || in.leases.refuses(&w.Command, in.store.Load().QueuedDirectives, in.now) {
 		return proposer.Crowded
 	}
 	return in.afford(w)

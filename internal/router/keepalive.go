@@ -26,6 +26,9 @@ const maxRenewals = 1024
 // partsPatience is how long a renewal's parts hold up the answers behind it. A shard that is down must end no lease that has no key there.
 const partsPatience = 250 * time.Millisecond
 
+// What counts against a connection's memory: a stream with its goroutines and queue, and a renewal's goroutine.
+const streamBytes, waitingRenewalBytes = 16 << 10, 12 << 10
+
 // A renewal is one keep-alive.
 type renewal struct {
 	session.Write
@@ -33,6 +36,7 @@ type renewal struct {
 	id     int64
 	claim  claim
 	stream *rpc.Stream
+	memory *streamCharges
 
 	due    chan struct{} // closed once it is done, or should be waited for no longer
 	done   chan struct{} // closed once the fields below are set; is replaced before due is closed, if at all
@@ -50,17 +54,23 @@ func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
 func (r *renewal) Done(reply shardapi.Reply) {
 	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted {
 		r.finish(r.stream.Context(), reply)
-	} else if r.claim.startWaiting() {
+	} else if r.memory.take(waitingRenewalBytes) {
 		r.done, reply.Body = make(chan struct{}), bytes.Clone(reply.Body)
 		go r.finishElsewhere(reply, lease)
 	} else {
-		r.finish(r.stream.Context(), shardapi.Reply{Code: shardapi.Refused})
+		code := shardapi.Refused
+		if reply.Code == shardapi.OK {
+			code = shardapi.Unknown // the home has renewed it
+		}
+		r.done = make(chan struct{}) // the failure is this lease's own
+		r.finish(r.stream.Context(), shardapi.Reply{Code: code})
+		close(r.due)
 	}
 }
 
 // finishElsewhere is for a renewal that needs more than one write in its home.
 func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFacts) {
-	defer r.claim.stopWaiting()
+	defer r.memory.giveBack(waitingRenewalBytes)
 	p, patience := r.port, partsPatience
 	for _, part := range lease.Parts {
 		if holder := p.shards[p.cluster.Shard(part.Shard)]; holder != nil && holder.client.View().LeaderlessFor > partsPatience {
@@ -121,6 +131,11 @@ func (r *renewal) send(manyLeases *atomic.Bool) error {
 // leaseKeepAlive answers in order, apart from renewals whose parts are slow. It does not wait for one
 // renewal before it starts the next: a client renews all its leases on one stream.
 func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
+	memory := &streamCharges{stream: stream}
+	defer memory.close()
+	if !memory.take(streamBytes) {
+		return outcome{code: shardapi.Refused}
+	}
 	ctx, renewals := stream.Context(), make(chan *renewal, maxRenewals)
 	var ended error
 	var manyLeases atomic.Bool
@@ -128,7 +143,7 @@ func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 		defer close(renewals)
 		for first := int64(0); ended == nil; {
 			var r *renewal
-			if r, ended = p.startRenewal(stream); ended == nil {
+			if r, ended = p.startRenewal(stream, memory); ended == nil {
 				if first = cmp.Or(first, r.id); r.id != first {
 					manyLeases.Store(true)
 				}
@@ -168,7 +183,7 @@ func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 }
 
 // startRenewal waits for the stream's next request.
-func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
+func (p *port) startRenewal(stream *rpc.Stream, memory *streamCharges) (*renewal, error) {
 	body, err := stream.Recv()
 	if err != nil {
 		return nil, err
@@ -177,7 +192,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	if !ok {
 		return nil, etcdwire.ErrMalformed
 	}
-	r := &renewal{port: p, id: id, stream: stream, due: make(chan struct{})}
+	r := &renewal{port: p, id: id, stream: stream, memory: memory, due: make(chan struct{})}
 	r.done = r.due
 	if r.claim, err = p.admit(stream, p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err

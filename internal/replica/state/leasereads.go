@@ -160,15 +160,22 @@ func (x *execution) eachLease(from int64, yield func(lease) bool) {
 
 // listLeases lists the leases that the shard owns, by deadline.
 func (x *execution) listLeases() shardapi.Code {
-	var owned []lease
+	if work := visitWork * int64(x.store.leases.byID.Len()); x.mostWork > 0 && work > CheapReadWork {
+		x.work = work
+		return shardapi.Underpriced
+	}
+	var owned []expiry
 	x.eachLease(math.MinInt64, func(l lease) bool {
 		if !l.isPart() && !l.closed {
-			owned = append(owned, l)
+			owned = append(owned, expiry{l.deadline, l.id})
 		}
 		return true
 	})
+	if x.gaveUp != shardapi.OK {
+		return x.gaveUp
+	}
 	x.unlocked(func() {
-		slices.SortStableFunc(owned, func(a, b lease) int { return cmp.Compare(a.deadline, b.deadline) })
+		slices.SortFunc(owned, func(a, b expiry) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id)) })
 		for _, l := range owned {
 			var status [11]byte
 			x.out = etcdwire.AppendBytes(x.out, 2, etcdwire.AppendInt(status[:0], 1, l.id))

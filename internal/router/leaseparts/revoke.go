@@ -35,7 +35,7 @@ func (h Home) Revoke(ctx context.Context, t admission.Ticket, id int64, grant ui
 			left, err = h.Facts(ctx, id)
 		}
 		if err != nil || h.endParts(ctx, left, 0) != nil {
-			return shardapi.Reply{Code: shardapi.Unknown}, nil //nolint:nilerr // something may have been revoked
+			return shardapi.Reply{Code: shardapi.Unknown}, nil // something may have been revoked
 		}
 		return reply, nil
 	}

@@ -128,7 +128,11 @@ func (ws *openWrites) end(p *progress, reply shardapi.Reply, answerable bool) {
 
 // answeredLate takes the answer to a write that has ended.
 func (ws *openWrites) answeredLate(conn Conn, a shardapi.WriteAnswer) {
-	delete(ws.unanswered, attemptName{conn, a.Term, a.Seq})
+	name := attemptName{conn, a.Term, a.Seq}
+	if a.Reply.Code == shardapi.Unknown {
+		ws.abandon(ws.unanswered[name])
+	}
+	delete(ws.unanswered, name)
 	ws.revision = max(ws.revision, a.Reply.Revision)
 }
 

@@ -1,0 +1,13 @@
+# A flood of lease grants stops a striped shard (partly open)
+
+**Found by** an independent tester. One connection kept 4,000 grants under way. None was refused, and most of another tenant's puts timed out.
+
+**Cause.** A grant is answered once the ordering group has queued it for every stripe. Puts get their revisions through that queue, which nothing bounded for leases.
+
+**Fix.** While a stripe that is not away has over 16,384 directives queued, each flow gets 16 grants a second. New parts share one such ration, since they name no flow.
+Refusing all grants would have let the flood starve kube-apiserver's. The cost in speed was not measured.
+
+**Test.** `TestStripesThatAreBehindCostOnlyAFloodItsGrants` covers the rule alone. The outage itself depends on the speed of the cores.
+
+**What remains.** Beside another flood on the same four cores, grants were refused and an ordering replica took 190 MiB where the tester saw 700, but 156 of 180 quiet puts still failed.
+By itself the tester's case passed, in one run. One directive for all of an entry's grants has not been tried.

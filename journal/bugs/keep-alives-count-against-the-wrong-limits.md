@@ -1,0 +1,11 @@
+# Keep-alives count against the wrong limits
+
+**Found by** an independent tester, whose 400,000 idle keep-alive streams took 5.5 GiB with none refused, and by a review.
+
+**Cause.** A stream counted as 2 KiB, though it has two goroutines and a queue. A renewal that waited for a part took one of its home shard's 32,768 places for all waiting calls.
+Past those, a renewal that the home had applied was called refused, which ended its stream.
+
+**Fix.** Both count against their connection's share of the port's memory, at 16 and 12 KiB. A renewal with no room is in doubt, and fails as if its part's shard were down.
+So a port takes about 58,000 such streams before it refuses the connections that have most. Speed was not measured.
+
+**Test.** None. The tester's case of idle streams passes. We wrote a test of 40,000 waiting renewals, but 22ef8551 passed it too, so that half was never reproduced.
