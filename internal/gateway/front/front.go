@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
+	"example.com/keyspace.git/internal/wire/greeting"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/quick"
 )
@@ -49,7 +50,7 @@ type Server struct {
 	Loops *poll.Loops // which read the connections that speak HTTP/2
 
 	listener  net.Listener
-	places    places
+	places    *greeting.Places
 	strangers strangers
 	tls       *tls.Config
 	http      *http.Server // for HTTP/1.1
@@ -69,7 +70,7 @@ func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, erro
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{Options: o, Loops: loops, listener: listener, places: places{free: max(half, runtime.GOMAXPROCS(0)*3/4)}, secured: newHandoff(listener.Addr())}
+	s := &Server{Options: o, Loops: loops, listener: listener, places: greeting.NewPlaces(max(half, runtime.GOMAXPROCS(0)*3/4)), secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
@@ -97,7 +98,7 @@ func (s *Server) accept() {
 		case err != nil:
 			s.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRest)
-		case s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.dropOldest():
+		case s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.DropOldest():
 			_ = conn.Close() // nothing was written
 		default:
 			s.connections.Add(1)
@@ -132,8 +133,8 @@ func (s *Server) greet(tcp net.Conn) {
 func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
 	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
 	defer cancel()
-	peer.socket.greeting = &greeting{places: &s.places, over: ctx.Done(), since: peer.Since}
-	defer peer.socket.greeting.leave()
+	peer.socket.greeting = s.places.Greet(ctx.Done())
+	defer peer.socket.greeting.Leave()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
+	"example.com/keyspace.git/internal/wire/greeting"
 )
 
 // A Peer is the other end of one connection.
@@ -41,27 +42,19 @@ type socket struct {
 	poll.Socket
 	peer     *Peer
 	closed   func()
-	greeting *greeting // until the handshake is done
+	greeting *greeting.Greeting // until the handshake is done
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.greeting == nil {
 		return s.Socket.Read(p)
 	}
-	s.greeting.leave()
-	n, err := s.Socket.Read(p)
-	if err == nil {
-		err = s.greeting.enter()
-	}
-	if err != nil {
-		return 0, err
-	}
-	return n, nil
+	return s.greeting.Read(&s.Socket, p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
 	if s.greeting != nil {
-		s.greeting.begun = true
+		s.greeting.Answered()
 	}
 	return s.Socket.Write(p)
 }

@@ -67,7 +67,9 @@ func (s *Server) handshake(socket net.Conn) (conn net.Conn, peer Peer, opening [
 	peer.Local, peer.Remote = socket.LocalAddr(), socket.RemoteAddr()
 	if s.options.TLS != nil {
 		secure := tlsio.Server(socket, s.options.TLS)
-		if err := secure.Handshake(); err != nil {
+		ctx, cancel := context.WithTimeout(s.draining, s.limits.handshake)
+		defer cancel()
+		if err := secure.Greet(s.places.Greet(ctx.Done())); err != nil {
 			if !errors.Is(err, io.EOF) { // as after a probe that only connects
 				s.warn("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
 			}

@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"example.com/keyspace.git/internal/wire/greeting"
 )
 
 const (
@@ -39,6 +41,15 @@ func Server(socket net.Conn, config *tls.Config) *Conn {
 	return c
 }
 
+// Greet is Handshake, but computes only while g has a place.
+func (c *Conn) Greet(g *greeting.Greeting) error {
+	defer g.Leave()
+	c.socket.greeting = g
+	err := c.Handshake()
+	c.socket.greeting = nil
+	return err
+}
+
 // Write returns once all of p has gone to the socket. After an error, some of what it counts may not have.
 func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) <= recordBytes {
@@ -60,6 +71,8 @@ func (c *Conn) Write(p []byte) (int, error) {
 // A gatherer lies between TLS and the socket.
 type gatherer struct {
 	scooper
+	greeting *greeting.Greeting // during Greet
+
 	mu      sync.Mutex // since a Read may write too
 	records []byte     // nil unless it is gathering
 	left    int        // about how many bytes are still to come
@@ -76,7 +89,17 @@ func (g *gatherer) gatherIn(buffer []byte, bytes int) (err error) {
 	return err
 }
 
+func (g *gatherer) Read(b []byte) (int, error) {
+	if g.greeting != nil {
+		return g.greeting.Read(&g.scooper, b)
+	}
+	return g.scooper.Read(b)
+}
+
 func (g *gatherer) Write(record []byte) (n int, err error) {
+	if g.greeting != nil {
+		g.greeting.Answered()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.records == nil {

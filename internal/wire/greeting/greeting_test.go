@@ -1,4 +1,4 @@
-package front
+package greeting
 
 import (
 	"context"
@@ -11,28 +11,28 @@ import (
 func TestHandshakesThatHaveBegunComeFirstAndThenTheNewest(t *testing.T) {
 	for wait, want := range map[time.Duration][]int{0: {2, 4, 6, 5, 1}, overdueAfter: {2, 4, 1, 6, 5}} {
 		synctest.Test(t, func(t *testing.T) {
-			p := &places{free: 1}
-			first := &greeting{places: p}
+			p := &Places{free: 1}
+			first := &Greeting{places: p}
 			if err := first.enter(); err != nil {
 				t.Fatal(err)
 			}
 			impatient, giveUp := context.WithCancel(t.Context())
 			var order []int
-			for i, g := range []*greeting{{}, {}, {begun: true}, {over: impatient.Done()}, {begun: true}, {}, {}} {
+			for i, g := range []*Greeting{{}, {}, {begun: true}, {over: impatient.Done()}, {begun: true}, {}, {}} {
 				go func() {
 					g.places, g.since = p, time.Now()
 					if g.enter() == nil {
 						order = append(order, i)
 					}
-					g.leave()
+					g.Leave()
 				}()
 				synctest.Wait()
 			}
 			giveUp()
-			p.dropOldest()
+			p.DropOldest()
 			synctest.Wait()
 			time.Sleep(wait)
-			first.leave()
+			first.Leave()
 			synctest.Wait()
 			if !slices.Equal(order, want) || p.free != 1 {
 				t.Errorf("they came in the order %v, and left %d places", order, p.free)
