@@ -206,6 +206,7 @@ func (q *query) stream(stream *rpc.Stream) (err error) {
 		return err
 	}
 	defer room.leave()
+	room.pass.SendsTo(who.conn)
 	q.left = time.Now()
 	if err := readers.check(who); err != nil {
 		return err

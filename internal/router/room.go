@@ -127,6 +127,7 @@ func (c *claim) readInRoom(ctx context.Context, call *rpc.Call, pool *readroom.P
 		room := &room{pool: pool, ticket: c.ticket, pass: pass}
 		r, err := response{}, ctx.Err()
 		if err == nil && pass != nil {
+			pass.SendsTo(who.conn)
 			err = readers.check(who)
 		}
 		if err == nil {

@@ -10,14 +10,20 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-const sweepEvery = 250 * time.Millisecond
+const (
+	sweepEvery = 250 * time.Millisecond
+	// An unbounded read that has not grown for slowAfter most likely waits for its client.
+	slowAfter = time.Second
+	// So many reads may be unbounded at once, in all and of one flow.
+	mostUnbounded, mostUnboundedOfFlow = 4, 2
+)
 
 // A Pool bounds the memory that large reads hold, and lets waiting ones in by
 // level and flow. Each flow is billed for the bytes that it really read.
 //
 // A read's size is not known when it enters, and reads that all wait to grow would deadlock. So one read
-// at a time may grow without counting against the capacity. The real bound is thus the capacity plus
-// one response, and a quarter more for flows that hold little.
+// at a time may grow without counting against the capacity. A few more may while those wait for slow clients.
+// The real bound is thus the capacity plus mostUnbounded responses, and a quarter more for flows that hold little.
 type Pool struct {
 	capacity int
 	epoch    time.Time
@@ -27,19 +33,22 @@ type Pool struct {
 	byFlow    map[admission.Flow]int // what each holds
 	entering  *admission.Queue[*Pass]
 	growing   []*Pass // in order of arrival
-	unbounded *Pass
+	unbounded []*Pass
 	sweeping  bool // a timer is set to look for those that have waited too long
 }
 
 // A Pass is the right to hold some bytes. It belongs to one goroutine at a time.
 type Pass struct {
-	pool   *Pool
-	ticket admission.Ticket
-	held   int
-	wanted int // while it waits
-	left   bool
-	wake   chan error
-	then   func(*Pass, error) // in place of wake, until Ask has been answered
+	pool      *Pool
+	ticket    admission.Ticket
+	held      int
+	wanted    int // while it waits
+	left      bool
+	conn      uint64 // its client's connection, or 0
+	unbounded bool
+	grewAt    time.Time // while unbounded
+	wake      chan error
+	then      func(*Pass, error) // in place of wake, until Ask has been answered
 }
 
 // NewPool returns a pool for capacity bytes.
@@ -95,6 +104,33 @@ func (pass *Pass) modestLocked(more int) bool {
 	return pool.byFlow[pass.ticket.Flow]+more <= pool.capacity/32 && pool.held+more <= pool.capacity+pool.capacity/4
 }
 
+// withinShareLocked reports whether the pass may grow into the pool's third quarter, since its flow has less than an equal share of the first half.
+func (pass *Pass) withinShareLocked() bool {
+	pool := pass.pool
+	return (pool.byFlow[pass.ticket.Flow]+pass.wanted)*max(len(pool.byFlow), 1) <= pool.capacity/2 && pool.held+pass.wanted <= pool.capacity/4*3
+}
+
+// mayBeUnboundedLocked reports whether the reads that are unbounded already are few, and all wait for other clients.
+func (pass *Pass) mayBeUnboundedLocked() bool {
+	ofFlow := 0
+	for _, other := range pass.pool.unbounded {
+		if other.conn == pass.conn || time.Since(other.grewAt) < slowAfter {
+			return false
+		}
+		if other.ticket.Flow == pass.ticket.Flow {
+			ofFlow++
+		}
+	}
+	return len(pass.pool.unbounded) < mostUnbounded && ofFlow < mostUnboundedOfFlow
+}
+
+// SendsTo names the connection that the read is for, so that it need not wait for another which is slow.
+func (pass *Pass) SendsTo(conn uint64) {
+	pass.pool.mu.Lock()
+	defer pass.pool.mu.Unlock()
+	pass.conn = conn
+}
+
 // Empty returns a pass that holds nothing yet.
 func (pool *Pool) Empty(t admission.Ticket) *Pass {
 	return &Pass{pool: pool, ticket: t, wake: make(chan error, 1)}
@@ -105,7 +141,7 @@ func (pass *Pass) TryHold(bytes int) bool {
 	pool := pass.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	if bytes > pass.held && pool.unbounded != pass && pool.held-pass.held >= pool.capacity && !pass.modestLocked(bytes-pass.held) {
+	if bytes > pass.held && !pass.unbounded && pool.held-pass.held >= pool.capacity && !pass.modestLocked(bytes-pass.held) {
 		pool.entering.Charge(admission.Ticket{Level: pass.ticket.Level, Flow: pass.ticket.Flow, Cost: bytes - pass.held})
 		return false
 	}
@@ -118,7 +154,7 @@ func (pass *Pass) TryGrow(bytes int) bool {
 	pool := pass.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	spare := pool.unbounded == pass || pool.held+bytes <= pool.capacity/2
+	spare := pass.unbounded || pool.held+bytes <= pool.capacity/2
 	if spare {
 		pass.holdLocked(pass.held + bytes)
 	}
@@ -154,15 +190,17 @@ func (pass *Pass) Leave() {
 	pool.entering.Charge(admission.Ticket{Level: pass.ticket.Level, Flow: pass.ticket.Flow, Cost: pass.held})
 	pass.holdLocked(0)
 	pass.left = true
-	if pool.unbounded == pass {
-		pool.unbounded = nil
+	if pass.unbounded {
+		pass.unbounded, pool.unbounded = false, slices.DeleteFunc(pool.unbounded, func(p *Pass) bool { return p == pass })
 	}
 	pool.admitLocked()
 }
 
 func (pass *Pass) holdLocked(bytes int) {
-	if pass.pool.unbounded != pass {
+	if !pass.unbounded {
 		pass.pool.held += bytes - pass.held
+	} else if bytes > pass.held {
+		pass.grewAt = time.Now()
 	}
 	byFlow, flow := pass.pool.byFlow, pass.ticket.Flow
 	if byFlow[flow] += bytes - pass.held; byFlow[flow] == 0 {
@@ -202,15 +240,15 @@ func (pool *Pool) admitLocked() {
 		if pass.left {
 			return true
 		}
-		if pass.modestLocked(pass.wanted) {
+		if pass.modestLocked(pass.wanted) || pass.withinShareLocked() {
 			pass.grantLocked()
 			return true
 		}
-		if pool.held+pass.wanted > pool.capacity/2 && pool.unbounded == nil {
+		if pool.held+pass.wanted > pool.capacity/2 && pass.mayBeUnboundedLocked() {
 			pool.held -= pass.held
-			pool.unbounded = pass
+			pass.unbounded, pool.unbounded = true, append(pool.unbounded, pass)
 		}
-		fits := pool.unbounded == pass || pool.held+pass.wanted <= pool.capacity/2
+		fits := pass.unbounded || pool.held+pass.wanted <= pool.capacity/2
 		if fits {
 			pass.grantLocked()
 		}
@@ -244,7 +282,7 @@ func (pool *Pool) shedLocked(now time.Duration) {
 		}(asked)
 	}
 	// With every holder stuck, nothing else would notice that a read has waited too long.
-	if !pool.sweeping && pool.entering.Len() > 0 {
+	if !pool.sweeping && pool.entering.Len()+len(pool.growing) > 0 {
 		pool.sweeping = true
 		time.AfterFunc(sweepEvery, func() {
 			pool.mu.Lock()

@@ -47,7 +47,7 @@ func TestHugeReadsFinishWithinTheBound(t *testing.T) {
 		}
 		small.Leave()
 		lists.Wait()
-		if pool.held != 0 || pool.unbounded != nil {
+		if pool.held != 0 || len(pool.unbounded) > 0 {
 			t.Errorf("%d bytes were never given back", pool.held)
 		}
 	})
@@ -182,5 +182,47 @@ func TestAModestFlowPassesAFullPool(t *testing.T) {
 	}
 	if pool.held != capacity*5/4 {
 		t.Errorf("many flows hold %d", pool.held)
+	}
+}
+
+// The slow clients ask for twenty lists each, whose memory they keep to the end.
+func TestSlowReadersKeepNoOtherListWaiting(t *testing.T) {
+	const capacity = 512
+	for name, c := range map[string]struct {
+		slowClients, slowPages, pages int
+		flow                          admission.Flow
+	}{
+		"many lists": {1, 20, 30, 99}, "huge lists": {1, 300, 600, 99}, "the same flow": {1, 300, 300, 0}, "many clients": {6, 300, 30, 99},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := NewPool(capacity)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var held atomic.Int64
+			list := func(conn uint64, flow admission.Flow, pages int) error {
+				pass, err := pool.Enter(ctx, admission.Ticket{Level: admission.Normal, Flow: flow, Cost: 1}, 1)
+				if err != nil {
+					return err
+				}
+				defer context.AfterFunc(ctx, pass.Leave)
+				for pass.SendsTo(conn); pages > 1 && err == nil; pages-- {
+					held.Add(1)
+					time.Sleep(time.Millisecond)
+					err = pass.Grow(ctx, 1)
+				}
+				return err
+			}
+			for i := range 20 * c.slowClients {
+				go func() { _ = list(uint64(1+i/20), admission.Flow(i/20), c.slowPages) }()
+			}
+			time.Sleep(10 * time.Second)
+			if n := int(held.Load()); n > capacity+min(c.slowClients, mostUnbounded)*c.slowPages {
+				t.Errorf("%s: the slow clients hold %d", name, n)
+			}
+			began := time.Now()
+			if err := list(99, c.flow, c.pages); err != nil || time.Since(began) > 2*time.Second {
+				t.Errorf("%s: another client's list took %v: %v", name, time.Since(began), err)
+			}
+		})
 	}
 }
