@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -98,12 +99,14 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 	for i, w := range r.watchers {
 		interests[i] = w.interest
 	}
+	if h.stalledOnlyTogether(interests) {
+		h.readHalves(ctx, r)
+		return
+	}
 	c, loans := h.readLoans(ctx, interests, r.from, r.head)
 	if c.tooLarge && len(loans) > 1 {
 		// Only a watcher for which the revision is too large by itself may be ended.
-		half := len(r.watchers) / 2
-		h.readRound(ctx, round{r.watchers[:half], r.from, r.head})
-		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
+		h.readHalves(ctx, r)
 		return
 	}
 	var kept int64
@@ -113,6 +116,12 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 		kept = h.firstKept(ctx, h.cursorsOf(r.watchers), c.lost, r.head)
 	}
 	wake(h.endRound(ctx, r, c, kept, loans), 0)
+}
+
+func (h *Hub) readHalves(ctx context.Context, r round) {
+	half := len(r.watchers) / 2
+	h.readRound(ctx, round{r.watchers[:half], r.from, r.head})
+	h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
 }
 
 func (h *Hub) cursorsOf(watchers []*watcher) (cursors []int64) {
@@ -146,22 +155,15 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 func (h *Hub) readLoansWith(ctx context.Context, interests []*interest, from int64, read shardclient.Read, leastPageBytes int) (changes, map[*interest]*loan) {
 	loans := make(map[*interest]*loan)
 	request := shardapi.ChangesRequest{From: from}
-	var spans []span
 	var wanted index[*loan]
 	for _, in := range interests {
 		if loans[in] == nil {
 			loans[in] = &loan{trail: trail{of: in, since: from}}
 			request.PrevKV = request.PrevKV || in.name.prevKV
-			spans = append(spans, in.name.span)
 			wanted.insert(*in.name).value = loans[in]
 		}
 	}
-	if len(spans) > 1 { // one alone stays exact, since a revision that is too large for it ends its watchers
-		for i, s := range spans {
-			spans[i] = s.shortened()
-		}
-	}
-	request.Ranges = coverOf(spans).ranges()
+	request.Ranges = rangesOf(interests)
 	request.MaxBytes = max(h.pageBytes(len(request.Ranges)), leastPageBytes)
 	c, _ := h.readChanges(ctx, read, request)
 	if c.page != nil {
@@ -171,14 +173,21 @@ func (h *Hub) readLoansWith(ctx context.Context, interests []*interest, from int
 	for _, l := range loans {
 		l.through = c.through
 	}
-	var found []**loan
-	for i, key := range c.keys {
-		found = wanted.find(key, found[:0])
-		for _, l := range found {
-			(*l).extend(c.page, int32(i))
-		}
-	}
+	wanted.match(c.keys, math.MaxInt, func(l **loan, lo, hi int32) { (*l).extend(c.page, lo, hi) })
 	return c, loans
+}
+
+// rangesOf returns what one read for all these interests asks for, which may be more than they hold.
+func rangesOf(interests []*interest) []shardapi.KeyRange {
+	// One alone stays exact, since a revision that is too large for it ends its watchers.
+	if !slices.ContainsFunc(interests, func(in *interest) bool { return in != interests[0] }) {
+		return cover{interests[0].name.span}.ranges()
+	}
+	spans := make([]span, len(interests))
+	for i, in := range interests {
+		spans[i] = in.name.shortened()
+	}
+	return coverOf(spans).ranges()
 }
 
 type round struct {

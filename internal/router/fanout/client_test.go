@@ -35,6 +35,7 @@ type testClient struct {
 	modestBytes atomic.Int64
 	declined    atomic.Int64
 	charged     atomic.Int64
+	pinned      atomic.Int64
 }
 
 func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
@@ -70,19 +71,17 @@ func (c *testClient) Wake()           { c.woken.send() }
 func (c *testClient) Claim() bool     { return true }
 func (c *testClient) Serve(time.Time) { c.Wake() }
 
-// Post keeps large parts until the test reads them, as a connection may.
+// Post keeps the parts of a large message until the test reads them, as a connection may.
 func (c *testClient) Post(parts ...[]byte) (kept bool) {
-	parts = slices.Clone(parts)
-	for i, part := range parts {
-		if len(part) < 500 {
-			parts[i] = bytes.Clone(part)
-		} else {
-			kept = true
-		}
+	if whole := bytes.Join(parts, nil); len(whole) < 500 {
+		c.posted = append(c.posted, [][]byte{whole})
+		return false
 	}
-	c.posted = append(c.posted, parts)
-	return kept
+	c.posted = append(c.posted, slices.Clone(parts))
+	return true
 }
+
+func (c *testClient) Pin(whole []byte) { c.pinned.Add(int64(len(whole))) }
 
 // Detach hurries every turn at first.
 func (c *testClient) Detach(turn func(int, bool) (int, bool), closed func()) {

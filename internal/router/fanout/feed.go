@@ -22,6 +22,8 @@ const (
 	narrowLimit = 4096
 	// A page of floodEvents or floodBytes is a flood's, which can keep the feed's goroutine busy. Others then send it.
 	floodEvents, floodBytes = 128, 512 << 10
+	// mostMatchSteps bounds how long one page holds the hub's lock. A dearer page is left to catch-up, which matches without it.
+	mostMatchSteps = 8 << 20
 )
 
 type feedState struct {
@@ -239,14 +241,15 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	for in := range h.deserted {
 		skip(in)
 	}
-	var found []*interest
-	for i, key := range c.keys {
-		found = h.interests.find(key, found[:0])
-		for _, in := range found {
-			if !in.unpolled && !in.deserted {
-				in.extend(c.page, int32(i))
-				woken = in.rouse(c.page.marks[i].revision, woken)
-			}
+	matched := h.interests.match(c.keys, mostMatchSteps, func(in *interest, lo, hi int32) {
+		if !in.unpolled && !in.deserted {
+			in.extend(c.page, lo, hi)
+			woken = in.rouse(c.page.marks[lo].revision, woken)
+		}
+	})
+	if !matched {
+		for in := range h.interests.all() {
+			skip(in)
 		}
 	}
 	h.recent.add(c.page)

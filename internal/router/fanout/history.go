@@ -103,15 +103,15 @@ func (t *trail) size() (bytes int) {
 	return bytes
 }
 
-// extend adds event i of the newest page.
-func (t *trail) extend(p *page, i int32) {
+// extend adds the newest page's events from lo up to hi.
+func (t *trail) extend(p *page, lo, hi int32) {
 	if last := len(t.runs) - 1; last < 0 || t.runs[last].page != p {
 		p.trails = append(p.trails, t)
-	} else if t.runs[last].hi == i {
-		t.runs[last].hi++
+	} else if t.runs[last].hi == lo {
+		t.runs[last].hi = hi
 		return
 	}
-	t.runs = append(t.runs, run{p, i, i + 1})
+	t.runs = append(t.runs, run{p, lo, hi})
 	p.bytes += 3 * int64(unsafe.Sizeof(run{})) // with the slack of both slices
 }
 

@@ -129,11 +129,14 @@ func (h *Hub) passGroup(ctx context.Context, group []*interest, floor int64) (lo
 	if len(group) == 0 || ctx.Err() != nil {
 		return nil
 	}
+	if h.stalledOnlyTogether(group) {
+		return h.passHalves(ctx, group, floor)
+	}
 	from := slices.Min(cursors)
 	c, loans := h.readLoans(ctx, group, from, due)
-	switch half := len(group) / 2; {
-	case c.tooLarge && half > 0:
-		return append(h.passGroup(ctx, group[:half], floor), h.passGroup(ctx, group[half:], floor)...)
+	switch {
+	case c.tooLarge && len(group) > 1:
+		return h.passHalves(ctx, group, floor)
 	case c.tooLarge:
 		return []load{{group[0], maxPassBytes}}
 	case c.lost > from:
@@ -146,6 +149,11 @@ func (h *Hub) passGroup(ctx context.Context, group []*interest, floor int64) (lo
 	}
 	wake(h.lendToParked(c, loans), 0)
 	return loads
+}
+
+func (h *Hub) passHalves(ctx context.Context, group []*interest, floor int64) []load {
+	half := len(group) / 2
+	return append(h.passGroup(ctx, group[:half], floor), h.passGroup(ctx, group[half:], floor)...)
 }
 
 // loudest moves to the end, and returns, the loads that are to be left to the feed, which are none if all total less than limit.

@@ -55,8 +55,9 @@ type encoder struct {
 	runs   []run
 	parts  [][]byte // parts[0] is for the fields before the events
 	pieces []byte
-	size   int  // of the events gathered
-	kept   bool // the connection refers to the runs' pages, so they are left to the collector
+	pages  []*page // of which those are slices
+	size   int     // of the events gathered
+	kept   bool    // the connection refers to the runs' pages, so they are left to the collector
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{parts: make([][]byte, 1)} }}
@@ -68,7 +69,8 @@ func (e *encoder) release() {
 		}
 	}
 	clear(e.runs)
-	e.runs, e.kept = e.runs[:0], false
+	clear(e.pages)
+	e.runs, e.pages, e.kept = e.runs[:0], e.pages[:0], false
 	encoders.Put(e)
 }
 
@@ -78,6 +80,9 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 	for _, run := range e.runs {
 		run = run.strippedFor(w)
 		p := run.page
+		if len(e.pages) == 0 || e.pages[len(e.pages)-1] != p {
+			e.pages = append(e.pages, p)
+		}
 		// Events from offset kept up to the current one go out as they are.
 		kept := p.offset(run.lo)
 		for i := run.lo; i < run.hi; i++ {
@@ -129,7 +134,14 @@ func (e *encoder) flush(s *stream, r response) {
 	e.pieces = r.append(e.pieces)
 	e.parts[0] = e.pieces[start:]
 	s.room -= len(e.parts[0]) + e.size
-	e.kept = s.conn.Post(e.parts...) || e.kept
+	if s.conn.Post(e.parts...) {
+		e.kept, e.pieces = true, nil
+		for _, p := range e.pages {
+			if len(p.events) > 2*e.size { // or else the message's own size stands for it
+				s.conn.Pin(p.events)
+			}
+		}
+	}
 	clear(e.parts)
 	e.parts, e.pieces, e.size = e.parts[:1], e.pieces[:0], 0
 }

@@ -36,6 +36,13 @@ func (h *Hub) stalled(in *interest) bool {
 	return striped && source.Stalled(cover{in.name.span}.ranges()[0])
 }
 
+// stalledOnlyTogether reports whether a read for all these interests needs a stripe that is down, though none of them does.
+// A shared read makes a range of a long key, or of two keys that touch, and a range needs every stripe.
+func (h *Hub) stalledOnlyTogether(interests []*interest) bool {
+	source, striped := h.options.Source.(stripedSource)
+	return striped && source.Stalled(shardapi.KeyRange{}) && !slices.ContainsFunc(interests, h.stalled) && slices.ContainsFunc(rangesOf(interests), source.Stalled)
+}
+
 // A stall says since when a watcher has waited for a revision.
 type stall struct {
 	next  int64

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/internal/wire/link"
@@ -18,7 +20,8 @@ import (
 // A shardWithAStripe has the keys before "b" in a stripe that can be down.
 type shardWithAStripe struct {
 	*testShard
-	down atomic.Bool
+	down   atomic.Bool
+	hashed atomic.Bool // every range of several keys needs that stripe too
 }
 
 func addStripe(s *testShard) *shardWithAStripe {
@@ -30,7 +33,7 @@ func addStripe(s *testShard) *shardWithAStripe {
 }
 
 func (s *shardWithAStripe) Stalled(r shardapi.KeyRange) bool {
-	return s.down.Load() && string(r.Start) < "b"
+	return s.down.Load() && (string(r.Start) < "b" || s.hashed.Load() && string(r.End) != string(r.Start)+"\x00")
 }
 
 func (s *shardWithAStripe) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
@@ -80,4 +83,36 @@ func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {
 			t.Errorf("its other watch got %v", r)
 		}
 	})
+}
+
+func TestWatchesOfKeysInSoundStripesGoOnWhateverTheKeys(t *testing.T) {
+	for _, keys := range [][]string{{"c", "d", strings.Repeat("e", maxBoundBytes)}, {"c", "d", "d\x00"}} {
+		withShard(t, Options{}, func(t *testing.T, whole *testShard, _ *testClient) {
+			s := addStripe(whole)
+			var clients []*testClient
+			watchAll := func() {
+				for _, key := range keys {
+					c := dial(t, s.resolve, false)
+					c.create(&pb.WatchCreateRequest{Key: []byte(key), StartRevision: 1})
+					clients = append(clients, c)
+				}
+				for _, c := range clients[len(clients)-len(keys):] {
+					c.next()
+				}
+			}
+			watchAll()
+			s.hashed.Store(true)
+			s.down.Store(true)
+			time.Sleep(time.Second)
+			for _, key := range keys {
+				s.put(key, "")
+			}
+			watchAll()
+			for i, c := range clients {
+				if r := c.poll(5 * time.Second); len(r.GetEvents()) != 1 {
+					t.Errorf("watch %d got %v", i, r)
+				}
+			}
+		})
+	}
 }

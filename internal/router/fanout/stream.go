@@ -30,8 +30,10 @@ type Stream interface {
 	TryRecv() (message []byte, ok bool, err error)
 	// Charge counts memory against the connection, or gives it back if negative. It reports false if that now holds too much.
 	Charge(bytes int) bool
-	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
+	// Post sends a message, of any size, from within a turn. It reports whether it has kept the parts.
 	Post(parts ...[]byte) (kept bool)
+	// Pin counts as unread the whole of which kept parts are slices.
+	Pin(whole []byte)
 	Context() context.Context
 	RequiresLeader() bool
 	// Abort ends the call and its context, unless they have ended.

@@ -7,8 +7,8 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
 
-// A connection keeps a large part of a response as it is, and copies small ones. Leaving out prev_kv cuts each event in
-// two, so every stream would hold its own copy of a large revision. Runs of largeRunBytes, which only such a
+// A connection keeps a list of the parts of a large response. Leaving out prev_kv cuts each event in
+// two, so every stream would hold a long list for a large revision. Runs of largeRunBytes, which only such a
 // revision makes, are therefore sent from one copy of their page that all watchers share.
 const largeRunBytes = 256 << 10
 

@@ -38,6 +38,7 @@ type budget struct {
 	// Detached streams have an account of their own (server_pull.go).
 	overflowBytes, droppedStreams atomic.Int64
 	overflowLimit                 int64
+	pins                          pins
 }
 
 // allows reports whether a connection that holds heldBytes may have more. Past
@@ -47,8 +48,9 @@ func (b *budget) allows(heldBytes int, limitBytes int64) bool {
 	return b.heldUnits.Load()*budgetUnitBytes < limitBytes || int64(heldBytes)*b.connections.Load() < limitBytes
 }
 
+// takesRequestsLocked always holds of a Pipe. Its calls are steps of many clients' calls, which have been charged for them.
 func (t *transport) takesRequestsLocked() bool {
-	return t.budget.allows(t.heldBytes, t.budget.refuseBytes)
+	return t.prepaid || t.budget.allows(t.heldBytes, t.budget.refuseBytes)
 }
 
 func (t *transport) keepsRepliesLocked() bool {

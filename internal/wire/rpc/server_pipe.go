@@ -42,7 +42,7 @@ func (s *Server) Pipe() net.Conn {
 		defer greetTimer.Stop()
 		if _, err := io.CopyN(io.Discard, far, int64(len(http2.ClientPreface))); err == nil {
 			c := s.newConn(far, far, Peer{}, greetTimer)
-			c.isPipe, c.running = true, &s.piping
+			c.isPipe, c.t.prepaid, c.running = true, true, &s.piping
 			c.serve()
 		}
 	})
@@ -50,6 +50,7 @@ func (s *Server) Pipe() net.Conn {
 }
 
 // Delegate lets calls on a Pipe act for this one, by the name that it returns, until end is called.
+// They are never refused for want of memory, so the caller must first Charge for them.
 func (s *Stream) Delegate() (name string, end func()) {
 	server := s.conn.server
 	name = strconv.FormatUint(server.lastDelegate.Add(1), 10)

@@ -14,7 +14,7 @@ const (
 	pullBytes = 128 << 10
 	// maxPulls bounds the streams that are asked for one write, since they may have nothing to add.
 	maxPulls = 1024
-	// sharedBytes is the size from which a part that must wait is kept, and not copied.
+	// sharedBytes is how much of a message must wait for its parts to be kept, and not copied.
 	sharedBytes = 128 << 10
 )
 
@@ -31,7 +31,8 @@ type puller struct {
 	wanted, inTurn bool
 	// overflowBytes were posted beyond the client's room. They are released once all are sent.
 	overflowBytes   int
-	lastUnsentBytes int // as dropStalledOverflow last saw it
+	lastUnsentBytes int   // as dropStalledOverflow last saw it
+	pinned          []pin // by those bytes
 }
 
 // Detach lets a handler return and leave its stream open until End, so that an idle
@@ -92,7 +93,7 @@ func (s *Stream) TryRecv() (message []byte, ok bool, err error) {
 
 // Post sends the concatenation of parts as one message, from within a turn. It does not wait: what does not
 // fit is queued, and the next turn comes after it. If it reports that it has kept
-// parts, those of 128 KiB or more must never change.
+// the parts, their bytes must never change.
 func (s *Stream) Post(parts ...[]byte) (kept bool) {
 	t := s.t
 	t.mu.Lock()
@@ -108,11 +109,14 @@ func (s *Stream) Post(parts ...[]byte) (kept bool) {
 	overflow := prefixBytes + size - f.leftBytes
 	var prefix [prefixBytes]byte
 	copies := slices.Clone(f.add(appendPrefix(prefix[:0], size)))
+	if kept = overflow >= sharedBytes; kept {
+		s.parts, copies = append(slices.Grow(s.parts, len(parts)+2), copies), nil
+	}
 	for _, part := range parts {
-		if rest := f.add(part); len(rest) < sharedBytes {
+		if rest := f.add(part); !kept {
 			copies = append(copies, rest...)
-		} else {
-			s.parts, copies, kept = append(s.parts, copies, rest), nil, true
+		} else if len(rest) > 0 {
+			s.parts = append(s.parts, rest)
 		}
 	}
 	if overflow > 0 {
@@ -178,6 +182,7 @@ func (s *stream) releaseOverflowLocked() {
 	if s.pull != nil && s.pull.overflowBytes > 0 {
 		s.pull.lastUnsentBytes = 0
 		s.countOverflowLocked(-s.pull.overflowBytes)
+		s.unpinLocked()
 	}
 }
 

@@ -65,7 +65,8 @@ type transport struct {
 	// maxMessageBytes limits a received message.
 	maxMessageBytes int
 	// budget bounds memory. It is nil in a client, whose caller decides what it asks for.
-	budget *budget
+	budget  *budget
+	prepaid bool // it is a Pipe
 	// poller is nil unless the connection may be polled. In a server, only the reader changes lastStreamID.
 	poller    *poller
 	openCalls atomic.Int32 // unary ones
