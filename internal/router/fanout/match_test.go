@@ -75,7 +75,7 @@ func TestARangeDeleteUnderManyRangesIsMatchedCheaply(t *testing.T) {
 
 func TestAPageThatIsTooDearToMatchStillArrivesWhole(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
-		const ranges, puts = 1000, mostMatchSteps/1000 + 500
+		const ranges, puts = 1000, 2*mostMatchSteps/1000 + 500 // the feed may read one page while they are being applied
 		crowd := dial(t, s.resolve, false)
 		for i := range ranges {
 			crowd.watch(&pb.WatchCreateRequest{Key: fmt.Appendf(nil, "a%d", i), RangeEnd: []byte("l")})
