@@ -11,3 +11,5 @@
 **Test.** `TestAFullPortRefusesNoStepOfAModestClient`.
 
 **Cost.** Not measured against 22ef8551. No limit changed.
+
+**Rerun.** **The case still fails, in another way.** In two runs on a busy machine the quiet client was never refused, and all 300 locks were won. But 3 of its 3 Lock calls passed their deadline of 5 s, and then 2 of 75. The cause is not known, and no test shows it. A guess is that its steps queue behind the crowd's, in the pipe or among the shard's lists.

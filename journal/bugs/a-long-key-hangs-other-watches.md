@@ -11,3 +11,5 @@
 **Test.** `TestWatchesOfKeysInSoundStripesGoOnWhateverTheKeys`.
 
 **Cost.** Not measured against 22ef8551. Such keys take more reads while a stripe is silent.
+
+**Rerun.** All eight had their events 6 s after the kill, in one run.

@@ -13,3 +13,5 @@
 **Test.** `TestARangeDeleteUnderManyRangesIsMatchedCheaply` and `TestAPageThatIsTooDearToMatchStillArrivesWhole`. `TestMatchingAgreesWithLookingUpEachKey` compares the two ways.
 
 **Cost.** Not measured against 22ef8551. After a page that is too dear, all of the shard's watchers on that router catch up.
+
+**Rerun.** No process ended, in one run.

@@ -15,3 +15,5 @@
 **Test.** `TestSlowReadersKeepNoOtherListWaiting`.
 
 **Cost.** Not measured against 22ef8551. With slow readers, a shard's lists can hold four responses beyond the pool, where they held one.
+
+**Rerun.** The list took 104 ms, in one run.

@@ -11,3 +11,5 @@
 **Test.** `TestHandshakesTakeFewThreadsAndSilentClientsNone`.
 
 **Cost.** Not measured against 22ef8551. On an idle router, a crowd may take twice as long to connect.
+
+**Rerun.** On four cores of a busy machine the renewals' p99 was 65 ms. An earlier run, which shared those cores with builds and tests, failed with 138 ms.

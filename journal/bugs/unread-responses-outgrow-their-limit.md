@@ -15,3 +15,5 @@
 **Test.** `TestALargeMessageOfSmallPartsIsNotCopied`, `TestPinnedMemoryCountsOnceAndEndsStalledStreams` and `TestASmallPartOfAPageCountsAsAllOfIt`.
 
 **Cost.** Not measured against 22ef8551. More pages are left to the collector and not used again.
+
+**Rerun.** The router took 111 MiB and 729 MiB, in one run of each.
