@@ -204,7 +204,7 @@ func TestSlowReadersKeepNoOtherListWaiting(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				defer context.AfterFunc(ctx, pass.Leave)
+				defer func() { context.AfterFunc(ctx, pass.Leave) }()
 				for pass.SendsTo(conn); pages > 1 && err == nil; pages-- {
 					held.Add(1)
 					time.Sleep(time.Millisecond)
