@@ -111,6 +111,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	report := adminapi.ProcessReport{
 		ID:          f.self.ID,
 		Dropped:     f.callers.Dropped(),
+		Served:      f.callers.Served(),
 		Lapsing:     f.callers.Lapsing(),
 		OldProgram:  !sameFile(program, f.program),
 		OldSettings: NeedsRestart(started, latest, f.self),

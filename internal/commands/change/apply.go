@@ -56,7 +56,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	s.conclude(before)
-	return errors.Join(s.checkEnforced(ctx, before, denying), s.checkShutOut(ctx, before), s.checkCertified(ctx, before))
+	return errors.Join(s.checkEnforced(ctx, before, denying), s.checkShutOut(ctx, before), s.checkBuildsShutOut(ctx, o), s.checkCertified(ctx, before))
 }
 
 func (s *session) carryOut(ctx context.Context, target *topology.Cluster, o ApplyOptions, stamp Stamp) error {

@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/tenure"
 	"example.com/keyspace.git/internal/wire/trust"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // checkRoles refuses a file that seems to take a role away. A machine has roles only from its own file.
@@ -122,14 +123,27 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 // To refuse it is not enough: a replica whose supervisor is dead has not learnt the file, and serves it.
 func (s *session) awaitHangUps(ctx context.Context) error {
 	return s.await(ctx, safeTimeout, func() error {
-		for _, p := range s.askProcesses(ctx) {
-			if len(p.report.Dropped) > 0 {
+		for _, p := range s.askReports(ctx, processesOf(s.cluster)) {
+			if dropped := s.droppedCallers(p.report); len(dropped) > 0 {
 				return fmt.Errorf("the file no longer has %s, but it still calls %s and may allow what the file denies, though the change is made: stop that router, and run the command again",
-					p.report.Dropped[0], p.ID)
+					dropped[0], p.ID)
 			}
 		}
 		return nil
 	})
+}
+
+// droppedCallers goes by the command's file too, since the replica's may be stale.
+func (s *session) droppedCallers(report adminapi.ProcessReport) []string {
+	dropped := report.Dropped
+	for id, machines := range report.Served {
+		for _, machine := range machines {
+			if at := s.cluster.MachineOf(id); at == nil || at.Name != machine {
+				dropped = append(dropped, id+" on "+machine)
+			}
+		}
+	}
+	return dropped
 }
 
 // awaitLapses waits until a router that was dropped while it was cut off no longer serves by its rules. A supervisor that answers has stopped its own.
@@ -183,4 +197,31 @@ func (s *session) checkShutOut(ctx context.Context, before *topology.Cluster) er
 	}
 	_ = asking.Wait() // open has the failures
 	return errors.Join(open...)
+}
+
+// checkBuildsShutOut fails an `apply` of a rule that takes a role away while any build runs that saves the rule, but honours the role.
+func (s *session) checkBuildsShutOut(ctx context.Context, o ApplyOptions) error {
+	names := s.cluster.Admission.ShutOut()
+	if o.OnlyMoves || s.client.Trust == nil || len(names) == 0 {
+		return nil
+	}
+	if old := s.olderThan(ctx, version.ShutOuts); len(old) > 0 {
+		return fmt.Errorf("%s runs an older build, which still gives the certificate of %q any role that it has, though the change is made: upgrade every machine, and run `keyspace apply`", old[0], names[0])
+	}
+	return nil
+}
+
+// olderThan names the supervisors and processes that answer, and do not speak a version.
+func (s *session) olderThan(ctx context.Context, n version.Number) (names []string) {
+	for _, m := range s.cluster.Machines {
+		if s.runs(m.Name) && s.supervisors[m.Name].Build.Protocol < n {
+			names = append(names, "the supervisor of "+m.Name)
+		}
+	}
+	for _, p := range s.askReports(ctx, processesOf(s.cluster)) {
+		if p.report.Build.Protocol < n {
+			names = append(names, p.ID)
+		}
+	}
+	return names
 }

@@ -27,7 +27,11 @@ type census struct {
 
 // askProcesses returns the processes that answer, on machines whose supervisors do.
 func (s *session) askProcesses(ctx context.Context) []*process {
-	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return !s.runs(p.Machine.Name) })
+	return s.askReports(ctx, slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return !s.runs(p.Machine.Name) }))
+}
+
+// askReports returns those of some processes that answer.
+func (s *session) askReports(ctx context.Context, all []*process) []*process {
 	answers := s.askAll(ctx, adminapi.AskReport, all)
 	for _, p := range all {
 		_ = answers[p.AdminAddress].Decode(&p.report) // one that is down will start from what is installed

@@ -13,6 +13,8 @@ type ProcessReport struct {
 	Peers map[string]string `json:"peers,omitempty"`
 	// Dropped names the routers that a replica's file no longer has, and that are still connected or dialing.
 	Dropped []string `json:"dropped,omitempty"`
+	// Served has the machines, by router, of its other callers. A later file may have dropped those too.
+	Served map[string][]string `json:"served,omitempty"`
 	// Lapsing names the machines that have lost a router so lately that its rules may still hold, if it is cut off and runs on.
 	Lapsing []string `json:"lapsing,omitempty"`
 	// OldSettings and OldProgram say that a restart would change something.

@@ -110,3 +110,16 @@ func (all *Callers) Lapsing() []string {
 	maps.DeleteFunc(all.lapsing, func(_ string, until time.Time) bool { return time.Now().After(until) })
 	return slices.Sorted(maps.Keys(all.lapsing))
 }
+
+// Served returns the machines, by router, of those that are connected and that the file does not drop.
+func (all *Callers) Served() map[string][]string {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	served := map[string][]string{}
+	for c := range all.open {
+		if !all.dropsLocked(c) && !slices.Contains(served[c.id], c.machine) {
+			served[c.id] = append(served[c.id], c.machine)
+		}
+	}
+	return served
+}

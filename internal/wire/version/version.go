@@ -39,6 +39,12 @@ const Mileages Number = 10
 // Tails is the first version in which a replica with a gap passes entries to one that would lead.
 const Tails Number = 10
 
+// Guards is the first version in which a shard runs a write with guarded puts.
+const Guards Number = 10
+
+// ShutOuts is the first version whose builds let a rule take a role away.
+const ShutOuts Number = 10
+
 const firstFormat = 5
 
 // Format returns the format of the log and the state of a group in which n is in force.
