@@ -2,11 +2,13 @@ package leaseparts
 
 import (
 	"context"
+	"errors"
 	"math"
 	"testing"
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -113,5 +115,31 @@ func TestASplitGivesNoPartToALeaseThatIsRevokedBetweenItsReads(t *testing.T) {
 		if part := c.peek("y", 1); CodeOf(followed) != shardapi.LeaseNotFound || part.Kind != shardapi.NoLease {
 			t.Errorf("the new shard has %+v: %v", part, followed)
 		}
+	})
+}
+
+func TestARevokeIsFinishedOnceItsHomeReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withKeysInHolders(t)
+		go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
+		synctest.Wait()
+		for steps := 0; c.peek("a", 1).Kind == shardapi.WholeLease; steps++ {
+			if c.deliver(math.MaxInt32); steps > 100 {
+				t.Fatal("the lease did not end")
+			}
+		}
+		c.waiting, c.shards["a"].down = nil, true
+		c.pass(2*leastIntent + decisionTime)
+		c.waiting = nil
+		c.shards["a"].down = false
+		for _, name := range append([]string{"a"}, holders...) {
+			c.runAlone(func(ctx context.Context) { c.doChores(ctx, name) })
+		}
+		var broken error
+		if c.keys() > 0 {
+			broken = errors.New("keys have outlasted their lease")
+		}
+		knownbug.Shows(t, "A Revoke that timed out can stay partial", broken)
+		c.pass(2 * shardapi.ResendWithin)
 	})
 }
