@@ -19,6 +19,13 @@ func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 	check(t, err)
 	drawn, err := alice.Grant(patient(t), 600)
 	check(t, err)
+	var most []clientv3.Op
+	for i := range 128 {
+		most = append(most, clientv3.OpPut(fmt.Sprint("/many/", i), "", clientv3.WithLease(drawn.ID)))
+	}
+	if _, err := alice.Txn(patient(t)).Then(most...).Commit(); err != nil {
+		t.Errorf("a full Txn of new keys gave %v", err)
+	}
 	for _, id := range []clientv3.LeaseID{clientv3.LeaseID(chosen.ID), drawn.ID} {
 		for _, prefix := range []string{"/ledger/", "/registry/events/shop/"} {
 			kept, own, leased := fmt.Sprint(prefix, "kept", id), fmt.Sprint(prefix, "own", id), clientv3.WithLease(id)
@@ -26,12 +33,16 @@ func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 			move := clientv3.OpPut(kept, "", leased, clientv3.WithIgnoreValue())
 			moves := []clientv3.Op{move, clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}
 			if prefix == "/ledger/" { // a Txn stays within one stripe
-				moves = append(moves, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(own, "", leased), move, clientv3.OpPut(own+"2", "", leased)}, nil))
+				moves = append(moves, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(own, "", leased), move, clientv3.OpPut(own+"2", "", leased)}, nil),
+					clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet(kept), clientv3.OpPut(own, ""), clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}, nil))
 			}
 			for _, op := range moves {
 				if _, err := alice.Do(patient(t), op); !errors.Is(err, rpctypes.ErrPermissionDenied) {
 					t.Errorf("moving %s to a lease gave %v", kept, err)
 				}
+			}
+			if taken, err := alice.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(kept), "=", 0)).Then(move).Commit(); err != nil || taken.Succeeded {
+				t.Errorf("creating %s, which exists, gave %v, %v", kept, taken, err)
 			}
 			if kv := list(t, owner, kept).Kvs[0]; kv.Lease != 0 || kv.Version != 1 {
 				t.Errorf("the key is now %v", kv)

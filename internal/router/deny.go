@@ -56,10 +56,15 @@ func (r *router) deniesAny(identity string, verb access.Verb, keys [][]byte) boo
 // guardLeases keeps a client from deleting a key by moving it to a lease that then ends. Where it is denied deletes,
 // it may put a key on a lease only if the key is new, or on that lease already.
 func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
+	earlier := 0
 	for i := range spans {
 		if put := &spans[i]; put.Lease != 0 && !p.rules.Permits(trust.Identity(c.peer.TLS), access.Delete, put.Key, nil) {
 			c.guard = cmp.Or(c.guard, &guard{})
 			c.guard.puts = append(c.guard.puts, *put)
+			c.guard.marks = append(append(c.guard.marks, make([]byte, earlier-len(c.guard.marks))...), 1)
+		}
+		if spans[i].Put {
+			earlier++
 		}
 	}
 	if c.guard != nil && c.reading == etcdwire.ReadsIfFails { // which is not read off a guard's response
@@ -70,21 +75,27 @@ func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 // A guard has a write's shard make that check, in the write's own step.
 type guard struct {
 	puts   []etcdwire.Span
-	raised bool
+	marks  []byte // see etcdwire.WithGuards
+	nested bool   // the shard knows no marks, so it gets an etcdwire.Guard
+	op     shardapi.Op
+	body   []byte
 }
 
-// around returns a write with its guard. One that is sent again has it already.
+// around returns a write with its guard. For one that is sent again, it goes by the first attempt's.
 func (g *guard) around(op shardapi.Op, body []byte) (shardapi.Op, []byte) {
-	if !g.raised {
-		g.raised, body = true, etcdwire.Guard(op, body, g.puts)
+	if g.body == nil {
+		g.op, g.body = op, body
 	}
-	return shardapi.OpTxn, body
+	if g.nested {
+		return shardapi.OpTxn, etcdwire.Guard(g.op, g.body, g.puts)
+	}
+	return g.op, etcdwire.WithGuards(g.body, g.marks)
 }
 
 // within returns the outcome of the write itself.
 func (g *guard) within(reply shardapi.Reply) shardapi.Reply {
-	ran := true
-	if reply.Code == shardapi.OK {
+	ran := reply.Code != shardapi.KeyGuarded
+	if g.nested && reply.Code == shardapi.OK {
 		reply.Body, ran = etcdwire.Unguard(reply.Body, len(g.puts))
 	}
 	if !ran {

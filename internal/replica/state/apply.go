@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // ErrClosed is returned for work on a store after Close.
@@ -137,6 +138,9 @@ func (s *Store) parseAhead(first int) {
 	n := min(len(keys), len(w.entry.commands)-first)
 	for i := range n {
 		r := w.entry.request(first+i, &w.requests[i])
+		if r != nil && r.HasGuards && s.version < version.Guards {
+			r = nil
+		}
 		if w.parsed[i] = r; r != nil {
 			keys[i] = r.Ops[0].Key
 			if len(r.Compares) > 0 {

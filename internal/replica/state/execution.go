@@ -220,6 +220,10 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 		return shardapi.LeaseSealed
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound
+	case op.Guarded:
+		if old := x.store.db.Latest(op.Key); old != nil && !x.satisfies(old, &etcdwire.Compare{Target: pb.Compare_LEASE, Number: op.Lease}) {
+			return shardapi.KeyGuarded
+		}
 	}
 	return shardapi.OK
 }

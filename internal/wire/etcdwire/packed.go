@@ -36,7 +36,8 @@ func (r *Request) ParseCommand(c *shardapi.Command) error {
 // AppendWithout appends a message with one field emptied, at whatever depth that is. The field is named by
 // its content, which must be a part of the message's own memory. It reports false, and returns b, if not.
 func AppendWithout(b, message, content []byte) ([]byte, bool) {
-	for f := (fields{rest: message}); ; {
+	request, _ := cutGuards(message)
+	for f := (fields{rest: request}); ; {
 		start := len(message) - len(f.rest)
 		if !f.next() {
 			return b, false

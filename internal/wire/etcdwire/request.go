@@ -53,6 +53,7 @@ type Op struct {
 	PrevKV, IgnoreValue, IgnoreLease bool
 	Value                            []byte
 	Packed                           bool // Value is in the form of package packing: see ParseCommand
+	Guarded                          bool // see WithGuards
 	Lease                            int64
 
 	Serializable, KeysOnly, CountOnly    bool
@@ -90,8 +91,9 @@ type Span struct {
 
 // A Request is a parsed Range, Put, DeleteRange or Txn. Parse reuses its memory.
 type Request struct {
-	Ops      []Op // Ops[0] is the request itself; each Txn is followed by what it holds
-	Compares []Compare
+	Ops       []Op // Ops[0] is the request itself; each Txn is followed by what it holds
+	Compares  []Compare
+	HasGuards bool // which only a router may add
 
 	spans         []Span
 	puts, deletes int
@@ -101,6 +103,10 @@ type Request struct {
 // error is the gRPC status that the client should get.
 func (r *Request) Parse(op shardapi.Op, body []byte) error {
 	r.Ops, r.Compares, r.puts, r.deletes = r.Ops[:0], r.Compares[:0], 0, 0
+	var guards []byte
+	if op == shardapi.OpPut || op == shardapi.OpTxn {
+		body, guards = cutGuards(body)
+	}
 	var kind Kind
 	switch op {
 	case shardapi.OpRange, shardapi.OpRangeMore:
@@ -117,6 +123,7 @@ func (r *Request) Parse(op shardapi.Op, body []byte) error {
 	if err := r.parseOp(kind, body, MaxTxnOps); err != nil {
 		return err
 	}
+	r.markGuarded(guards)
 	switch {
 	case r.ReadOnly():
 		return nil

@@ -117,6 +117,7 @@ const (
 	LeaseChanged  // the condition of a keep-alive, a PartChange or a Loan does not hold
 	LeaseSealed   // a put or a new part names a lease that a Revoke has sealed
 	PartsUnlisted // a revoke must wait for an OpPartsListed
+	KeyGuarded    // a guarded put would move its key to another lease
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.
