@@ -186,7 +186,9 @@ func TestARevokeThatCannotReachAKeyIsNotApplied(t *testing.T) {
 	must(t, revokeOnce(within(t), client, unshared))
 	cluster.Restart("pods-1")
 	cluster.WaitReady()
-	get(t, client, podKey) // the router has found it again
+	if get(t, client, podKey).Count != 1 { // so the router has found its shard again
+		t.Fatal("a revoke that was refused has deleted the key of the shard that was down")
+	}
 	if err := revokeOnce(within(t), client, id); err != nil || get(t, client, podKey).Count+get(t, client, nodeKey).Count+get(t, client, defaultKey).Count > 0 {
 		t.Errorf("the last revoke gave %v, or left the key", err)
 	}

@@ -183,7 +183,11 @@ func TestAStripedShardIsRestoredWholeOrNotAtAll(t *testing.T) {
 			out, _ := f.Run("status", "--config", f.ConfigFile)
 			return strings.Contains(out, "restore them too")
 		})
-		if time.Sleep(twoRoundsOfAsking); f.hasRun("pods-s1") {
+		time.Sleep(twoRoundsOfAsking)
+		for _, r := range f.file().Shard("pods-s1").Replicas { // hasRun alone would pass one that does not answer
+			f.waitUntil(r.ID+" to say that it still waits", func() bool { return strings.Contains(f.ownStatus(r).Waiting, "restore them too") })
+		}
+		if f.hasRun("pods-s1") {
 			t.Fatal("one stripe has begun alone")
 		}
 

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 var seeds = flag.Uint64("seeds", 60, "how many runs TestPartsKeepThePromisesOfALease makes")
@@ -171,17 +172,17 @@ func (c *clients) step(number int) {
 		acts := []func(context.Context, Home, int64, string){c.grant, c.grant, c.put, c.put, c.put, c.putBlindly, c.keepAlive, c.keepAlive, c.keepAlive, c.revoke}
 		act, id := acts[c.IntN(len(acts)-c.IntN(2))], 1+c.Int64N(2)
 		go act(context.WithValue(c.Context(), callerKey{}, number), Home{home, c.reach, func() []string { return holders }}, id, holder)
-	case n < 215:
-		go c.doChores(context.WithValue(c.Context(), callerKey{}, number), anyShard.name)
-	case n < 275:
+	case n < 260:
 		c.pass(time.Duration(c.Int64N(int64(time.Second))))
-	case n < 305:
+	case n < 290:
 		anyShard.down = c.IntN(5) == 0
-	case n < 315:
+	case n < 300:
 		anyShard.save()
 		anyShard.restore()
-	case n < 318:
+	case n < 303:
 		c.recoverHolder(holder)
+	case n < 318 && c.version > version.First:
+		go c.doChores(context.WithValue(c.Context(), callerKey{}, number), anyShard.name)
 	default:
 		c.deliver(8)
 	}
@@ -190,10 +191,16 @@ func (c *clients) step(number int) {
 
 // Calls overtake each other, fail, and run after they have timed out. Shards stop with their clocks, and holders lose their latest writes.
 func TestPartsKeepThePromisesOfALease(t *testing.T) {
+	for v := version.Oldest; v <= version.Newest; v++ {
+		t.Run(fmt.Sprint("version ", v), func(t *testing.T) { checkPromisesAt(t, v) })
+	}
+}
+
+func checkPromisesAt(t *testing.T, v version.Number) {
 	counts := map[string]int{}
 	for seed := uint64(0); seed < *seeds && !t.Failed(); seed++ {
 		synctest.Test(t, func(t *testing.T) {
-			c := &clients{newWorld(t, seed, "a", "b", "x", "y"), map[grantName]*promise{}, counts}
+			c := &clients{newWorldAt(t, v, seed, "a", "b", "x", "y"), map[grantName]*promise{}, counts}
 			for number := 0; number < 3000 && !t.Failed(); number++ {
 				c.step(number)
 				c.check()
@@ -223,8 +230,10 @@ func (c *clients) expectAllToExpire() {
 		}
 	}
 	c.pass(time.Minute)
-	for _, home := range homes {
-		c.runAlone(func(ctx context.Context) { c.doChores(ctx, home) })
+	if c.version > version.First { // before that, time alone drops an expired lease's records
+		for _, home := range homes {
+			c.runAlone(func(ctx context.Context) { c.doChores(ctx, home) })
+		}
 	}
 	for name, s := range c.shards {
 		if left := s.Stats().Leases + int64(len(c.peek(name, 1).Parts)+len(c.peek(name, 2).Parts)); left > 0 {

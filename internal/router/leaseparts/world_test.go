@@ -24,7 +24,8 @@ import (
 type world struct {
 	*testing.T
 	*rand.Rand
-	shards map[string]*testShard
+	version version.Number
+	shards  map[string]*testShard
 
 	mu      sync.Mutex
 	waiting []*call
@@ -50,11 +51,15 @@ type call struct {
 type callerKey struct{}
 
 func newWorld(t *testing.T, seed uint64, names ...string) *world {
-	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), shards: map[string]*testShard{}}
+	return newWorldAt(t, version.Newest, seed, names...)
+}
+
+func newWorldAt(t *testing.T, v version.Number, seed uint64, names ...string) *world {
+	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), version: v, shards: map[string]*testShard{}}
 	for _, name := range names {
 		s := &testShard{Store: state.New(), world: w, name: name}
 		w.shards[name] = s
-		s.must(s.Apply(version.Newest.Stamp(state.EncodeEntry(0, nil)), nil))
+		s.must(s.Apply(v.Stamp(state.EncodeEntry(0, nil)), nil))
 		s.save()
 		t.Cleanup(func() { s.Close() })
 	}
