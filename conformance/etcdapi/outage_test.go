@@ -65,11 +65,18 @@ func TestEventShardDown(t *testing.T) {
 	if _, err := unified.Revoke(ctx, id); err == nil {
 		t.Error("a revoke succeeded while one of its keys could not be deleted")
 	}
-	eventually(t, "a revoke to reach the shard that is up", func() bool {
-		return get(t, unified, podKey).Count == 0 || revokeOnce(within(t), unified, id) == nil
-	})
+	if get(t, unified, podKey).Count == 0 {
+		t.Error("a revoke that could not delete one key has deleted another")
+	}
 
 	cluster.Resume(replicas...)
+	eventually(t, "a revoke to succeed", func() bool {
+		err := rpctypes.Error(revokeOnce(within(t), unified, id))
+		return err == nil || errors.Is(err, rpctypes.ErrLeaseNotFound)
+	})
+	if get(t, unified, podKey).Count > 0 {
+		t.Error("the revoke left the lease's pod")
+	}
 	if _, err = unified.Revoke(within(t), id); !errors.Is(err, rpctypes.ErrLeaseNotFound) || get(t, unified, eventKey).Count > 0 {
 		t.Errorf("the repeated revoke gave %v, or left the lease's event", err)
 	}

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
+func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) { //nolint:gocognit // a list of plain checks
 	t.Parallel()
 	g := foundGateOf(t, "{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}",
 		"tls: {dir: certs}\nadmission: {rules: [{identity: alice, verbs: [delete], deny: true}]}\n")

@@ -92,6 +92,7 @@ func TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes(t *testing.T) {
 	var lease *clientv3.LeaseGrantResponse
 	var err error
 	f.waitUntil("a lease", func() bool { lease, err = client.Grant(patient(t), 3600); return err == nil })
+	f.waitUntil("the old stripes", func() bool { _, err = client.Get(patient(t), "/a/", clientv3.WithPrefix()); return err == nil })
 	stir(t, client, dice, lease.ID)
 	want, revision := liveKeys(t, client, "/a/")
 	noteUntil(revision, shardapi.Superseded) // as if the stripe had been level just before it was lost, so the shard switches

@@ -8,4 +8,4 @@ Past those, a renewal that the home had applied was called refused, which ended 
 **Fix.** Both count against their connection's share of the port's memory, at 16 and 12 KiB. A renewal with no room is in doubt, and fails as if its part's shard were down.
 So a port takes about 58,000 such streams before it refuses the connections that have most. Speed was not measured.
 
-**Test.** None. The tester's case of idle streams passes. We wrote a test of 40,000 waiting renewals, but 22ef8551 passed it too, so that half was never reproduced.
+**Test.** `TestAnIdleKeepAliveStreamCountsAgainstItsConnection`. The tester's case of idle streams passes. We wrote a test of 40,000 waiting renewals, but 22ef8551 passed it too, so that half was never reproduced.

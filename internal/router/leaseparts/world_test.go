@@ -164,7 +164,13 @@ func (w *world) deliver(faults int) {
 // runAlone runs a caller to its end, with no fault.
 func (w *world) runAlone(caller func(context.Context)) {
 	go caller(context.WithValue(w.Context(), callerKey{}, 0))
-	for synctest.Wait(); len(w.waiting) > 0; {
+	for synctest.Wait(); w.hasWaiting(); {
 		w.deliver(math.MaxInt32)
 	}
+}
+
+func (w *world) hasWaiting() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.waiting) > 0
 }
