@@ -40,7 +40,7 @@ func TestARevokeIsWholeWhereverItsRouterDies(t *testing.T) {
 			for range steps {
 				c.deliver(math.MaxInt32)
 			}
-			c.waiting = nil
+			c.dropWaiting()
 			revoked := c.peek("a", 1).Kind != shardapi.WholeLease
 			for _, name := range holders {
 				holder := c.shards[name]
@@ -128,9 +128,10 @@ func TestARevokeIsFinishedOnceItsHomeReturns(t *testing.T) {
 				t.Fatal("the lease did not end")
 			}
 		}
-		c.waiting, c.shards["a"].down = nil, true
+		c.dropWaiting()
+		c.shards["a"].down = true
 		c.pass(2*leastIntent + decisionTime)
-		c.waiting = nil
+		c.dropWaiting()
 		c.shards["a"].down = false
 		for _, name := range append([]string{"a"}, holders...) {
 			c.runAlone(func(ctx context.Context) { c.doChores(ctx, name) })

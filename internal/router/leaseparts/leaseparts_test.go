@@ -220,7 +220,7 @@ func (c *clients) expectAllToExpire() {
 	for _, s := range c.shards {
 		s.down = false
 	}
-	for len(c.waiting) > 0 {
+	for c.hasWaiting() {
 		c.deliver(8)
 	}
 	c.pass(ttl)
@@ -248,7 +248,7 @@ func TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired(t *testi
 			c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
 			run := func(act func(context.Context, Home, int64, string)) {
 				go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }}, 1, "x")
-				for synctest.Wait(); len(c.waiting) > 0; {
+				for synctest.Wait(); c.hasWaiting(); {
 					c.deliver(math.MaxInt32)
 				}
 			}

@@ -15,12 +15,14 @@ func TestARevokeIsFinishedThoughItsHomeGoesDownAsItCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, h := withKeysInHolders(t)
 		go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
-		for synctest.Wait(); c.peek("a", 1).Kind == shardapi.WholeLease && len(c.waiting) > 0; {
+		for synctest.Wait(); c.peek("a", 1).Kind == shardapi.WholeLease && c.hasWaiting(); {
 			c.deliver(math.MaxInt32)
 		}
-		c.waiting, c.shards["a"].down = nil, true
+		c.dropWaiting()
+		c.shards["a"].down = true
 		c.pass(ttl / 2)
-		c.waiting, c.shards["a"].down = nil, false // the router stays dead
+		c.dropWaiting()
+		c.shards["a"].down = false // the router stays dead
 		c.runAlone(func(ctx context.Context) { c.doChores(ctx, "x"); c.doChores(ctx, "y") })
 		var left error
 		if c.keys() > 0 {

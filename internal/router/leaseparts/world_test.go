@@ -174,3 +174,9 @@ func (w *world) hasWaiting() bool {
 	defer w.mu.Unlock()
 	return len(w.waiting) > 0
 }
+
+func (w *world) dropWaiting() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = nil
+}
