@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // strand leaves a write in the log of the default shard's leader alone, which is then dead while its peers serve.
@@ -59,4 +61,28 @@ func TestRecoverGivesNoRevisionASecondValue(t *testing.T) {
 	}
 	c.WaitReady()
 	run(t, c, "check", "--dir", c.Dir)
+}
+
+// The survivor's log is the same as if its own create had been acknowledged.
+func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
+	client := c.Dial(nil, c.Endpoints("")[0])
+	put(t, client, "/sure", "v")
+	recoverFromIt := strand(t, c, client, clientv3.OpPut("/k", "timed out"))
+	seen, err := client.Put(patient(t), "/k", "acknowledged")
+	check(t, err)
+	recoverFromIt()
+
+	expect(t, client, "/sure", "v")
+	var shared error
+	for _, kv := range list(t, client, "/k").Kvs { // none if the leader had resigned before the put came
+		if kv.ModRevision <= seen.Header.Revision {
+			t.Errorf("%v has a mod_revision that clients have seen", kv)
+		}
+		if kv.CreateRevision == seen.Header.Revision {
+			shared = errors.New("the key that timed out has the lost key's create_revision")
+		}
+	}
+	knownbug.MayShow(t, "A key whose create timed out can pass for one that was lost", shared)
 }

@@ -13,10 +13,11 @@ import (
 // redatesUnsure is the cluster version from which a recovery calls redateAfter.
 const redatesUnsure version.Number = 10
 
-// redateAfter gives the live keys new revisions in place of those after sure, in the same order. The history must have just restarted.
+// redateAfter gives the live keys new mod_revisions in place of those after sure, in the same order. The history must have just restarted.
 //
 // A recovery runs the end of a log that may never have been committed. The lost replicas may then have given the
 // same revisions to other writes, and a client that saw one of those must not pass a comparison with it.
+// A create_revision stays, since the write may as well have been acknowledged, and a lock's clients know their places by it.
 func (k *keys) redateAfter(sure int64) {
 	var (
 		unsure    []etcdwire.KeyValue
@@ -26,22 +27,16 @@ func (k *keys) redateAfter(sure int64) {
 	reader.Reset(k.db)
 	reader.Scan(shardapi.KeyRange{}, mvcc.At(k.revision), func(v *mvcc.Version) bool {
 		if v.Mod > sure && !v.Loaded() {
-			unsure, revisions = append(unsure, v.KeyValue()), append(revisions, v.Mod, v.Create())
+			unsure, revisions = append(unsure, v.KeyValue()), append(revisions, v.Mod)
 		}
 		return true
 	})
-	revisions = slices.DeleteFunc(revisions, func(r int64) bool { return r <= sure })
 	slices.Sort(revisions)
 	revisions, first := slices.Compact(revisions), k.revision+1
-	redated := func(revision int64) int64 {
-		if i, found := slices.BinarySearch(revisions, revision); found {
-			return first + int64(i)
-		}
-		return revision
-	}
 	slices.SortStableFunc(unsure, func(a, b etcdwire.KeyValue) int { return cmp.Compare(a.Mod, b.Mod) })
 	for _, kv := range unsure {
-		kv.Create, kv.Mod = redated(kv.Create), redated(kv.Mod)
+		i, _ := slices.BinarySearch(revisions, kv.Mod)
+		kv.Mod = first + int64(i)
 		k.db.Write(&kv)
 	}
 	k.restartAt(k.revision + int64(len(revisions)))
