@@ -124,8 +124,10 @@ func (c *clients) revoke(ctx context.Context, h Home, id int64, _ string) {
 	p, recoveries := c.promiseOf(h.Name, lease), c.counts["recoveries"]
 	p.revoking = true
 	if reply, err := h.Revoke(ctx, admission.Ticket{}, id, lease.Grant); err == nil && reply.Code == shardapi.OK {
-		p.revoked = c.counts["recoveries"] == recoveries
-		c.counts["revokes"]++
+		c.inTurn(func() {
+			p.revoked = c.counts["recoveries"] == recoveries
+			c.counts["revokes"]++
+		})
 	}
 }
 

@@ -48,6 +48,9 @@ type call struct {
 	reply  chan shardapi.Reply // nil once its caller has been told that it timed out
 }
 
+// lease returns enough of the body to tell small IDs apart. The rest may have an intent's name, which no seed decides.
+func (c *call) lease() []byte { return c.body[:min(len(c.body), 2)] }
+
 type callerKey struct{}
 
 func newWorld(t *testing.T, seed uint64, names ...string) *world {
@@ -124,8 +127,17 @@ func (s *testShard) recoverFromSaved() {
 	s.run(shardapi.OpNewEpoch, codec.AppendBool(codec.AppendUint(nil, epoch), true))
 }
 
+// inTurn is for a caller that a timer may have woken. Only a reply would order it after the test's own steps, and apart from other callers.
+func (w *world) inTurn(record func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	record()
+}
+
 func (w *world) pass(d time.Duration) {
+	w.inTurn(func() {}) // all that the test has done so far comes before those callers' turns
 	time.Sleep(d)
+	synctest.Wait()
 	for _, s := range w.shards {
 		if !s.down {
 			s.clock += d
@@ -144,7 +156,7 @@ func (w *world) deliver(faults int) {
 		return
 	}
 	slices.SortStableFunc(w.waiting, func(a, b *call) int {
-		return cmp.Or(cmp.Compare(a.caller, b.caller), cmp.Compare(a.to.name, b.to.name), cmp.Compare(a.op, b.op), bytes.Compare(a.body, b.body))
+		return cmp.Or(cmp.Compare(a.caller, b.caller), cmp.Compare(a.to.name, b.to.name), cmp.Compare(a.op, b.op), bytes.Compare(a.lease(), b.lease()))
 	})
 	i := w.IntN(len(w.waiting))
 	c, reply := w.waiting[i], shardapi.Reply{Code: shardapi.NoLeader}
