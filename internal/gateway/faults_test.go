@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -152,9 +153,20 @@ func TestARenewalPassesASilentAPIServer(t *testing.T) {
 				fmt.Fprint(w, strings.Repeat("a", 200_000)) // which is more than a window
 			}
 			r := newRig(t)
-			r.start(r.apiserver(serve), r.apiserver(serve)).node().call("PUT", leasePath, "a").want(t, c.want)
+			r.start(r.apiserver(serve), r.apiserver(serve)).node().call("PUT", leasePath, `{"metadata": {"uid": "a", "resourceVersion": "7"}}`).want(t, c.want)
 			eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
 		})
+	}
+}
+
+func TestAPutThatCouldCreateItsLeaseIsSentOnce(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	pause := func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }
+	a, b := r.apiserver(pause), r.apiserver(pause)
+	r.start(a, b).node().call("PUT", leasePath, `{"metadata": {"resourceVersion": "7"}}`).want(t, 200)
+	if sent := a.served.Load() + b.served.Load(); sent != 1 {
+		t.Errorf("it was sent %d times", sent)
 	}
 }
 

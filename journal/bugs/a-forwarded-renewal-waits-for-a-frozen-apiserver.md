@@ -4,7 +4,7 @@
 
 **Cause.** A forwarded write was never sent twice.
 
-**Fix.** A PUT of a Lease must name the version that it replaces, so two tries cannot both be applied. After 250 ms in which its apiserver has answered no Lease, it also goes to one that is fitter.
+**Fix.** A renewal [names the UID and version](a-second-try-brings-a-lease-back.md) that it replaces, so two tries cannot both be applied. After 250 ms in which its apiserver has answered no Lease, it also goes to one that is fitter.
 The first success is the answer. Otherwise the last try's answer is, unless the other may have been applied, which gives 504. `TestARenewalPassesASilentAPIServer` shows it.
 
 We did not take the 30 ms of direct renewals. On a quiet gateway, each renewal that met a change of leader would then pass webhooks and the audit log twice.

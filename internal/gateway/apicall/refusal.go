@@ -1,12 +1,8 @@
 package apicall
 
 import (
-	"bytes"
-	"encoding/json"
-
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
 )
 
 // MostRefusalBytes is more than a body has for which StoreRefused holds.
@@ -15,12 +11,7 @@ const MostRefusalBytes = 1 << 10
 // StoreRefused reports whether the body of an apiserver's 500 says that the store is busy or has no leader, and so has not applied the write.
 func StoreRefused(body []byte) bool {
 	var status metav1.Status
-	var envelope runtime.Unknown
-	if rest, protobuf := bytes.CutPrefix(body, []byte("k8s\x00")); protobuf {
-		if envelope.Unmarshal(rest) != nil || status.Unmarshal(envelope.Raw) != nil {
-			return false
-		}
-	} else if json.Unmarshal(body, &status) != nil {
+	if !decode(body, &status) {
 		return false
 	}
 	return status.Message == rpctypes.ErrNoLeader.Error() || status.Message == rpctypes.ErrTooManyRequests.Error()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/h2"
 )
 
@@ -36,7 +37,7 @@ type try struct {
 }
 
 // StartUrgently is Start for a PUT of a Lease. It does not wait for an apiserver that has frozen.
-// The write is applied at most once, since it must name the version that it replaces.
+// The write is applied at most once, since it gets a second try only if it names the object and version that it replaces.
 func (s *Set) StartUrgently(r *Relay) {
 	u := &urgent{relay: r}
 	r.mu.Lock()
@@ -66,6 +67,7 @@ func (u *urgent) look(first *Server) {
 	u.mu.Lock()
 	switch {
 	case u.chosen != nil:
+	case helps && !apicall.ReplacesOneVersion(r.Body):
 	case helps:
 		second = u.addLocked()
 	default:
