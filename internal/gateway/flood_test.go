@@ -120,17 +120,34 @@ func TestAHugeEventIsRefusedAndAHugeUploadPasses(t *testing.T) {
 
 func TestOtherCallsWaitInTurn(t *testing.T) {
 	t.Parallel()
+	var gets atomic.Int64 // under way, each of which delays Leases
 	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == otherPath {
-			<-r.Context().Done()
+		switch r.URL.Path {
+		case otherPath:
+			gets.Add(1)
+			time.Sleep(200 * time.Millisecond)
+			gets.Add(-1)
+		case leasePath:
+			time.Sleep(time.Duration(gets.Load()) * time.Millisecond)
 		}
 	})
-	bob := r.client(issue(r.ca, time.Hour, "bob"))
-	bob.call("GET", "/api", "").want(t, 200)
-	for range 200 {
-		request := bob.request("GET", otherPath, nil)
-		go bob.do(request)
+	bob, node := r.client(issue(r.ca, time.Hour, "bob")), r.node()
+	var all sync.WaitGroup
+	var over atomic.Bool
+	defer all.Wait()
+	defer over.Store(true)
+	keepCalling := func(c client, callers int, method, path string) {
+		c.call("GET", "/api", "").want(t, 200)
+		for range callers {
+			all.Go(func() {
+				for !over.Load() {
+					c.call(method, path, "")
+				}
+			})
+		}
 	}
+	keepCalling(bob, 200, "GET", otherPath)
+	keepCalling(node, 5, "PUT", leasePath)
 	eventually(t, "gets to wait", func() bool { return r.handler.others.Stats().Waiting > 0 })
 	r.node().call("PUT", leasePath, "a").want(t, 200)
 	r.node().call("GET", "/api/v1/nodes/b", "").want(t, 200)

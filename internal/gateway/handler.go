@@ -25,12 +25,12 @@ const (
 )
 
 var (
-	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 32, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
+	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 128, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
-	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, Allowance: time.Minute, LeaseAllowance: 20 * time.Millisecond, Patience: 20 * time.Second}
+	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, OnlyFloods: true, LeaseAllowance: 10 * time.Millisecond, Patience: 20 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
 	// No apiserver works on them, so only the gateway's own lag takes seats away.
 	directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}

@@ -91,12 +91,18 @@ func (r *request) gate() *gate.Gate {
 }
 
 // tenant is the namespace whose turn a request takes. Strangers could make namespaces up, so they have one turn among them.
-// So could any caller at the last gate, where only the callers' paces tell them apart.
+// So could any caller at the last gate. There the writes share a turn, since they may wait for webhooks, and each kind of read has its own.
 func (r *request) tenant() string {
-	if r.caller.Known && r.gate() != r.others {
+	switch {
+	case !r.caller.Known:
+		return ""
+	case r.gate() != r.others:
 		return r.Namespace
+	case r.method == http.MethodGet:
+		return r.Kind.String()
+	default:
+		return "write"
 	}
-	return ""
 }
 
 // proceed serves a request that has its room, and whose body is held.

@@ -10,4 +10,10 @@ Charging a namespace for its seats' time would not do: it changes who is next, a
 
 `TestSlowRequestsOfOneNamespaceLeaveSeatsForOthers` shows it. The drill with a frozen apiserver was not measured again.
 
-**Cost and limit.** The apiservers may hold 32 more Events for each gateway. Slow Events in about five namespaces at once can still fill those and the seats.
+**That was not enough.** Another tester got 32 of 50 quiet Events refused beside six slow namespaces, which had filled the 32 places and then the seats.
+Stopping a namespace at its first overdue Event held for ten namespaces, and failed for sixty: each came back as soon as its one Event had ended.
+
+A gate now remembers a slow namespace for a minute, or until one of its Events is served in time. Those share 32 places, and each may hold as many as are left free, which replaces the limit of eight.
+96 more places are for namespaces that are not yet known to be slow. `TestSlowRequestsOfSeveralNamespacesLeaveSeatsForOthers` shows it.
+
+**Cost and limit.** The apiservers may hold 128 more Events for each gateway. It takes a seat for 500 ms to find each slow namespace, so others can be refused for some seconds when dozens turn slow at once.

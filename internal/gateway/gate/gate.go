@@ -27,6 +27,8 @@ type Policy struct {
 	Allowance time.Duration
 	// LeaseAllowance is how much they may add to the time in which nine in ten Leases are written.
 	LeaseAllowance time.Duration
+	// OnlyFloods keeps the gate open except while its requests add LeaseAllowance to the time of most Leases. Allowance then has no effect.
+	OnlyFloods bool
 }
 
 const shedEvery = 10 * time.Millisecond
@@ -51,7 +53,7 @@ type Gate struct {
 func New(p Policy) *Gate {
 	now := time.Now()
 	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
-	g.seats = seats{least: p.LeastSeats, mostOverdue: p.MostOverdue, overdueIn: map[string]int{}}
+	g.seats = seats{mostOverdue: p.MostOverdue, overdueIn: map[string]int{}, slowAt: map[string]time.Duration{}}
 	g.queue.Grace = p.Patience
 	return g
 }
@@ -142,7 +144,7 @@ func (t *Turn) Leave(served bool) {
 	if served {
 		g.limit.own.add(now-t.since, g.seated <= g.limit.least)
 	}
-	g.remove(t)
+	g.leave(t, now, served)
 	g.seat(now)
 }
 

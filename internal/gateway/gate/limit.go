@@ -37,21 +37,28 @@ type limit struct {
 	least       int
 	leases, own gauge
 
+	onlyFloods bool // as in the Policy
+	lifted     bool // there is no flood, so such a gate does not even rest
+
 	began time.Duration // the current round
 	used  int           // the most seats that it has had in use
 }
 
 func newLimit(p Policy) limit {
-	return limit{
+	l := limit{
 		seats: 2 * float64(p.LeastSeats), least: p.LeastSeats,
 		leases: gauge{quantile: 0.9, allowance: p.LeaseAllowance},
 		own:    gauge{quantile: 0.5, allowance: p.Allowance},
 	}
+	if p.OnlyFloods {
+		l.seats, l.leases.quantile, l.onlyFloods, l.lifted = mostSeats, 0.5, true, true
+	}
+	return l
 }
 
 // open returns how many seats may be in use.
 func (l *limit) open(now time.Duration) int {
-	if now%restEvery < min(shortestRest+l.own.base, restEvery/4) {
+	if !l.lifted && now%restEvery < min(shortestRest+l.own.base, restEvery/4) {
 		return l.least
 	}
 	return int(l.seats)
@@ -59,6 +66,10 @@ func (l *limit) open(now time.Duration) int {
 
 // adjust ends the round, if that is due.
 func (l *limit) adjust(now time.Duration) {
+	if l.onlyFloods {
+		l.adjustToFloods(now)
+		return
+	}
 	if now-l.began < max(shortestRound, l.own.base) || !l.leases.ready() && !l.own.ready() {
 		return
 	}
@@ -70,6 +81,10 @@ func (l *limit) adjust(now time.Duration) {
 	if ease := max(1-strain, 0); wanted && max(l.leases.strain, l.own.strain) < 1.5 {
 		l.seats += 1 + ease*ease*mostGrowth*l.seats
 	}
+	l.beginRound(now)
+}
+
+func (l *limit) beginRound(now time.Duration) {
 	l.seats = min(max(l.seats, float64(l.least)), mostSeats)
 	l.began, l.used = now, 0
 }

@@ -1,0 +1,17 @@
+# Uneven Leases hold up all other requests
+
+**Found by** an independent tester. The lease shard stalled for 60 ms each second, and nodes made 250 requests a second that waited for a webhook. Cached gets then took 6 s through the gateway, and 7 ms with 22ef8551.
+
+**Cause.** [The last gate](a-flood-of-gets-passes-the-gateway.md) was steered like that of Events, by the slowest Leases of each moment. Every stall halved its seats, though its requests delayed nothing.
+It also began with 32 seats, and rested every 4 s, with no flood at all.
+
+**Fix.** That gate is now open, with no rests, until the median of the Leases has been 10 ms over its base, and twice that base, for two rounds of half a second. A flood delays most Leases all the time, and a stall does not.
+The gate opens again once its seats are no longer all wanted. Its base doubles in each calm round, so a store that has become slow is soon taken for normal.
+With the 10 ms alone, the noise of a starved machine, where Leases took 120 ms, kept the gate at 16 seats. Writes share one turn there, and each kind of read has its own.
+
+**Why they still queue.** A flood of gets gave Leases a p99 of over a second while the gateway let all pass. To keep 100 ms it must pass fewer than arrive, so the rest must wait or be refused.
+Sparing quiet callers altogether would not do, since 60,000 nodes that each ask once a second are such a flood.
+
+**Tests.** `TestUnevenLeasesHoldUpNoOtherRequests` and `TestAFloodOfOtherRequestsSoonStopsDelayingLeases`. `TestOtherCallsWaitInTurn` had expected gets to wait that delayed no Lease. Its gets now do delay them.
+
+**Cost.** A flood of gets delays Leases as in 22ef8551 for its first two seconds or so. When the lease shard becomes slow for good, a busy gate holds requests for a few seconds.
