@@ -31,7 +31,7 @@ Other traffic can only raise a counter, so it cannot fake that proof. It can hid
 ## Cost
 
 It counts once for each op and each start of an apiserver or gateway, and only where the apiserver has a policy or a webhook. The feigned requests show as 406 and 415 in the apiserver's metrics.
-An apiserver that logs other requests faster than it can refuse 32 at a time gives no proof, and writes are then forwarded. We have not measured at what load that begins.
+A saturated apiserver gave no such proof, so the gateway [also counts without feigning](bugs/a-busy-apiserver-stops-direct-writes.md).
 
 ## What stays open
 

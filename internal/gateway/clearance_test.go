@@ -19,6 +19,7 @@ import (
 // A rulebook answers the questions by which writes are cleared. Its watches never have news.
 type rulebook struct {
 	cutOff    atomic.Bool // from the store
+	down      atomic.Bool // the shard with the rules is
 	restored  atomic.Bool // to before the namespace was made
 	encrypted atomic.Bool // since a reload
 }
@@ -37,7 +38,7 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, `{"status": {"allowed": true}}`)
 	case r.URL.Query().Has("watch"):
 		time.Sleep(time.Second)
-	case b.cutOff.Load():
+	case (b.cutOff.Load() || b.down.Load()) && r.URL.Query().Get("resourceVersion") != "0":
 		<-r.Context().Done()
 	case b.restored.Load():
 		fmt.Fprint(w, `{"metadata": {"resourceVersion": "3"}}`)
@@ -53,6 +54,45 @@ func (b *rulebook) probe(context.Context, *upstream.Server, schema.GroupResource
 	return nil
 }
 
+func (b *rulebook) readable(context.Context, string) bool { return !b.down.Load() }
+
+// clearing starts a clearance for Events, and returns whether it clears one in the rulebook's namespace.
+func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
+	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
+		Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
+		APIServers: r.apiservers.Servers(), Probe: book.probe, Readable: book.readable, Log: r.options.Log,
+	}))
+	return func() bool {
+		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")
+	}
+}
+
+func TestTheLastRulesHoldWhileTheirShardIsDown(t *testing.T) {
+	t.Parallel()
+	book := new(rulebook)
+	r := before(t, book.serve)
+	clears := r.clearing(book, clearance.None)
+	eventually(t, "a write to be cleared", clears)
+	book.down.Store(true)
+	time.Sleep(clearance.Freshness)
+	eventually(t, "a write to be cleared in the outage", clears)
+	eventually(t, "a new gateway to clear one", r.clearing(book, clearance.None))
+	book.cutOff.Store(true)
+	book.down.Store(false)
+	eventually(t, "none to be cleared once only the apiserver lacks the rules", func() bool { return !clears() })
+}
+
+func TestAnAPIServerThatHasTheRulesOutweighsAnOutage(t *testing.T) {
+	t.Parallel()
+	r, ours, theirs := newRig(t), new(rulebook), new(rulebook)
+	clears := r.start(r.apiserver(ours.serve), r.apiserver(theirs.serve)).clearing(ours, clearance.None)
+	eventually(t, "a write to be cleared", clears)
+	ours.down.Store(true)
+	time.Sleep(clearance.Freshness)
+	theirs.restored.Store(true)
+	eventually(t, "the namespace to be missed", func() bool { return !clears() })
+}
+
 func TestNoWriteIsClearedByRulesThatMayBeStale(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -66,14 +106,7 @@ func TestNoWriteIsClearedByRulesThatMayBeStale(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			book := new(rulebook)
-			r := before(t, book.serve)
-			cleared := must(clearance.Start(t.Context(), clearance.Options{
-				Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: clearance.None, Encryption: clearance.None}},
-				APIServers: r.apiservers.Servers(), Probe: book.probe, Log: r.options.Log,
-			}))
-			clears := func() bool {
-				return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")
-			}
+			clears := before(t, book.serve).clearing(book, clearance.None)
 			eventually(t, "a write to be cleared", clears)
 			c.change(book)
 			for changed, age := time.Now(), time.Duration(0); clears(); age = time.Since(changed) {

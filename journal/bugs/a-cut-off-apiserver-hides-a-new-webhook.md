@@ -13,5 +13,5 @@ And the 30 s of a token left out the 10 s for which an apiserver caches it, so t
 
 **Tests.** `TestNoWriteIsClearedByRulesThatMayBeStale`, and `TestATokenCountsOnlyWhileAnAPIServerVouchesForIt`.
 
-**Cost.** While the shard with the namespaces and webhooks is down, nobody can show the present rules, so all writes are forwarded after 5 s. A gateway makes about six more small lists a second.
+**Cost.** While the shard with the namespaces and webhooks is down, nobody can show the present rules, so all writes were forwarded after 5 s. That [failed renewals](an-outage-of-the-rules-fails-renewals.md), and was changed. A gateway makes about six more small lists a second.
 A node with a token is asked about at each renewal, and no longer at every second one. Not measured.

@@ -10,11 +10,7 @@ import (
 	events "k8s.io/api/events/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
-
-	"example.com/keyspace.git/internal/gateway/upstream"
 )
-
-const namespacesPath = "/api/v1/namespaces"
 
 // An object has the fields that matter of a namespace, a quota, a policy or a configuration of webhooks.
 type object struct {
@@ -50,22 +46,22 @@ type hook struct {
 	namespaces labels.Selector
 }
 
-func followAdmission(ctx context.Context, servers []*upstream.Server) *admission {
+func followAdmission(ctx context.Context, o Options) *admission {
 	a := &admission{
-		namespaces: mirror[labels.Set]{path: namespacesPath, digest: func(o *object) (labels.Set, bool) {
+		namespaces: mirror[labels.Set]{source: followSource(ctx, o, "/api/v1/namespaces"), digest: func(o *object) (labels.Set, bool) {
 			return o.Metadata.Labels, o.Metadata.DeletionTimestamp == nil
 		}},
-		quotas: mirror[[]Resource]{path: "/api/v1/resourcequotas", digest: countedBy},
+		quotas: mirror[[]Resource]{source: followSource(ctx, o, "/api/v1/resourcequotas"), digest: countedBy},
 	}
-	go a.namespaces.run(ctx, servers)
-	go a.quotas.run(ctx, servers)
+	go a.namespaces.run(ctx, o.APIServers)
+	go a.quotas.run(ctx, o.APIServers)
 	for _, resource := range []string{
 		"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
 		"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
 	} {
-		m := &mirror[[]hook]{path: "/apis/admissionregistration.k8s.io/" + resource, optional: strings.HasSuffix(resource, "/mutatingadmissionpolicies"), digest: hooksOf}
+		m := &mirror[[]hook]{source: followSource(ctx, o, "/apis/admissionregistration.k8s.io/"+resource), optional: strings.HasSuffix(resource, "/mutatingadmissionpolicies"), digest: hooksOf}
 		a.hooks = append(a.hooks, m)
-		go m.run(ctx, servers)
+		go m.run(ctx, o.APIServers)
 	}
 	return a
 }

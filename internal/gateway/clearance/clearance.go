@@ -8,6 +8,7 @@
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
+//	source.go      finds whether an apiserver's rules are the present ones
 //	files.go       reads the audit policy and the encryption configuration
 //	bearers.go     asks whose each token is
 //
@@ -69,7 +70,9 @@ type Options struct {
 	APIServers []*upstream.Server
 	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
 	Probe func(context.Context, *upstream.Server, schema.GroupResource) error
-	Log   *slog.Logger
+	// Readable reports whether the gateway's own linearizable read of a resource, such as namespaces, is answered by the store that holds it.
+	Readable func(ctx context.Context, resource string) bool
+	Log      *slog.Logger
 }
 
 // A Clearance is safe for concurrent use.
@@ -101,9 +104,9 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 			c.Ops = append(c.Ops, op)
 		}
 	}
-	c.admission = followAdmission(ctx, o.APIServers)
+	c.admission = followAdmission(ctx, o)
 	for _, server := range o.APIServers {
-		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files}
+		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files, namespaces: c.admission.namespaces.source}
 		c.inspectors = append(c.inspectors, i)
 		go i.run(ctx)
 	}

@@ -39,10 +39,11 @@ var errReloaded = errors.New("it has restarted, or loaded other authorizers or e
 
 // An inspector gathers one apiserver's evidence. It forgets all of it when the apiserver loads other settings, or fails to answer, since it may come back with other flags.
 type inspector struct {
-	options Options
-	ops     []Op
-	server  *upstream.Server
-	files   *atomic.Pointer[rules]
+	options    Options
+	ops        []Op
+	server     *upstream.Server
+	files      *atomic.Pointer[rules]
+	namespaces *source
 
 	mu sync.Mutex
 	findings
@@ -124,7 +125,10 @@ func (i *inspector) ask(ctx context.Context) error {
 	if err := checkVersion(v); err != nil {
 		return err
 	}
-	_, behind := catchUp(ctx, i.server, namespacesPath) // one that is cut off from the store goes on granting what has been revoked
+	_, behind := i.namespaces.catchUp(ctx, i.server) // one that is cut off from the store goes on granting what has been revoked
+	if errors.Is(behind, errOutage) {                // any other that knows better objects
+		began, behind = time.Now(), nil
+	}
 	for _, op := range i.ops {
 		err := i.checkPermission(ctx, op)
 		if err != nil && !objects(err) {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/watch"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -25,14 +24,12 @@ import (
 const (
 	watchTime = time.Second
 	// A watch that has not ended this long after its time is left for another apiserver's, before the mirror goes stale.
-	watchGrace     = 1500 * time.Millisecond
-	listTimeout    = time.Minute
-	catchUpTimeout = 2 * time.Second
+	watchGrace  = 1500 * time.Millisecond
+	listTimeout = time.Minute
 )
 
 var (
 	errNoneReady = errors.New("no apiserver is ready")
-	errWentBack  = errors.New("the store has gone back to an older version")
 	errCutShort  = errors.New("a watch ended early")
 )
 
@@ -42,13 +39,14 @@ var (
 // and each that the apiserver ends on time shows that the mirror had all that this apiserver knew when it began.
 // An apiserver that is cut off from the store ends watches on time too, so before each it must show that it is current.
 type mirror[V any] struct {
-	path string
+	*source
 	// optional says that apiservers may have the resource turned off.
 	optional bool
 	digest   func(*object) (_ V, matters bool)
 
-	version string             // from which to watch, or "" to list
-	servers []*upstream.Server // the one that failed last is at the end
+	version  string             // from which to watch, or "" to list
+	servers  []*upstream.Server // the one that failed last is at the end
+	inOutage bool
 
 	mu      sync.RWMutex
 	kept    map[string]map[string]V // by namespace and name
@@ -97,24 +95,20 @@ func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
 	}
 }
 
-// advance lists or watches once, at the healthiest apiserver that is ready and has the resource.
+// advance lists or watches once, at the healthiest apiserver that is ready and current, and has the resource.
 func (m *mirror[V]) advance(ctx context.Context) error {
-	step, err := m.watch, errNoneReady
-	if m.version == "" {
-		step = m.list
-	}
-	for _, server := range slices.SortedStableFunc(slices.Values(m.servers), upstream.HealthiestFirst) {
-		if !server.Ready() {
-			continue
+	ready := slices.DeleteFunc(slices.SortedStableFunc(slices.Values(m.servers), upstream.HealthiestFirst), func(s *upstream.Server) bool { return !s.Ready() })
+	err := errNoneReady
+	for ; len(ready) > 0; ready = ready[1:] {
+		var present witness
+		switch present, err = m.catchUp(ctx, ready...); {
+		case err == nil:
+			return m.follow(ctx, present)
+		case errors.Is(err, errOutage):
+			return m.followCache(ctx, ready[0])
+		case !notFound(err):
+			return err
 		}
-		if err = whileReady(ctx, server, step); notFound(err) {
-			continue
-		}
-		if err != nil {
-			at := slices.Index(m.servers, server)
-			m.servers = append(slices.Delete(m.servers, at, at+1), server)
-		}
-		return err
 	}
 	if notFound(err) && m.optional {
 		m.replace(nil, "")
@@ -123,8 +117,38 @@ func (m *mirror[V]) advance(ctx context.Context) error {
 	return err
 }
 
-// whileReady ends a step when its apiserver stops being ready, so that a frozen one does not hold a list for all of its time.
-func whileReady(ctx context.Context, server *upstream.Server, step func(context.Context, *upstream.Server) error) error {
+func (m *mirror[V]) follow(ctx context.Context, present witness) error {
+	if had, _ := strconv.ParseInt(m.version, 10, 64); had > present.version || m.inOutage { // the store may have been restored
+		m.version, m.inOutage = "", false
+	}
+	err := m.step(ctx, present.server, "")
+	if err == nil {
+		m.move(present.server, 0)
+	} else {
+		m.move(present.server, len(m.servers)-1)
+	}
+	return err
+}
+
+// followCache keeps the last rules in force through an outage. It visits the apiservers in turn, since any may have had the last change.
+func (m *mirror[V]) followCache(ctx context.Context, server *upstream.Server) error {
+	m.mu.Lock()
+	if m.current.fault() == nil {
+		m.current.learn(time.Now(), nil)
+	}
+	m.mu.Unlock()
+	m.inOutage = true
+	m.move(server, len(m.servers)-1)
+	return m.step(ctx, server, "?resourceVersion=0")
+}
+
+func (m *mirror[V]) move(server *upstream.Server, to int) {
+	at := slices.Index(m.servers, server)
+	m.servers = slices.Insert(slices.Delete(m.servers, at, at+1), to, server)
+}
+
+// step ends when its apiserver stops being ready, so that a frozen one does not hold a list for all of its time.
+func (m *mirror[V]) step(ctx context.Context, server *upstream.Server, listQuery string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -132,7 +156,10 @@ func whileReady(ctx context.Context, server *upstream.Server, step func(context.
 		for server.Ready() && pause.For(ctx, watchTime/4) {
 		}
 	}()
-	return step(ctx, server)
+	if m.version == "" {
+		return m.list(ctx, server, listQuery)
+	}
+	return m.watch(ctx, server)
 }
 
 func notFound(err error) bool {
@@ -140,13 +167,10 @@ func notFound(err error) bool {
 	return ok && status.Code == http.StatusNotFound
 }
 
-func (m *mirror[V]) list(ctx context.Context, server *upstream.Server) error {
-	if _, err := catchUp(ctx, server, m.path); err != nil { // so that one which is cut off does not hold the list for all of its time
-		return err
-	}
+func (m *mirror[V]) list(ctx context.Context, server *upstream.Server, query string) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	body, err := server.Open(ctx, m.path)
+	body, err := server.Open(ctx, m.path+query)
 	if err != nil {
 		return err
 	}
@@ -170,26 +194,7 @@ func (m *mirror[V]) replace(all []object, version string) {
 	}
 }
 
-// catchUp returns the store's present version, by a consistent list. An apiserver answers that once its cache of the resource has reached that version.
-func catchUp(ctx context.Context, server *upstream.Server, path string) (version int64, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	var list struct{ Metadata metav1.ListMeta }
-	if err := server.Ask(ctx, http.MethodGet, path+"?limit=1", runtime.ContentTypeJSON, nil, &list); err != nil {
-		return 0, fmt.Errorf("the present rules cannot be read: %w", err)
-	}
-	return strconv.ParseInt(list.Metadata.ResourceVersion, 10, 64)
-}
-
 func (m *mirror[V]) watch(ctx context.Context, server *upstream.Server) error {
-	present, err := catchUp(ctx, server, m.path)
-	if err != nil {
-		return err
-	}
-	if had, _ := strconv.ParseInt(m.version, 10, 64); had > present { // as after a restore
-		m.version = ""
-		return fmt.Errorf("%s: %w", m.path, errWentBack)
-	}
 	ctx, cancel := context.WithTimeout(ctx, watchTime+watchGrace)
 	defer cancel()
 	began := time.Now()

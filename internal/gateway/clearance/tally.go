@@ -1,7 +1,10 @@
 package clearance
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
 	"path"
 	"regexp"
 	"slices"
@@ -20,7 +23,8 @@ import (
 const (
 	// A busy apiserver needs more requests, since they must outnumber the others that it counts.
 	fewestFeigned, mostFeigned = 8, 2048
-	feignedAtOnce              = 32
+	feignedAtOnce              = 32 // or an eighth of them
+	leastContrasts             = 3
 	recountAfter               = 10 * time.Second // and twice as long each time
 	longestRecountAfter        = 10 * time.Minute
 
@@ -28,6 +32,8 @@ const (
 	errMayLog    = ObjectionError("it seems to log these writes, unlike the gateway's --audit-policy-file: copy the policy that it runs with")
 	errMayAsk    = ObjectionError("it seems to ask a webhook before its Node authorizer, unlike the gateway's --authorization-mode")
 )
+
+var errTooBusy = errors.New("it serves too many other requests for a test of its audit policy or authorizers, which the gateway will repeat")
 
 var (
 	auditSeries = regexp.MustCompile(`^apiserver_audit_level_total\{level="(\w+)"\} (\S+)`)
@@ -98,31 +104,56 @@ func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
 	})
 }
 
-// count feigns ever more requests between two tallies, until judge finds that a statement holds or fails. It objects unless it holds.
+// count feigns ever more requests between two tallies, until judge finds that a statement holds or fails.
+//
+// Where other requests hide that, it takes a contrast: a tally over a longer time with nothing feigned. A counter that then
+// rises by less than half as much is the one that counts the feigned requests. That must happen several times in a row.
 func (i *inspector) count(ctx context.Context, op Op, objection ObjectionError, judge func(before, after tally, n float64) (holds, fails bool)) error {
-	before := i.readPlugins(ctx)
-	if before.err != nil {
-		return before.err
+	readAt := time.Now()
+	last := i.readPlugins(ctx)
+	recount := func(n int) (holds, fails bool) {
+		before := last
+		readAt = time.Now()
+		if last = i.readPlugins(ctx); last.loaded != before.loaded {
+			last.err = cmp.Or(last.err, errReloaded)
+		}
+		if last.err != nil {
+			return false, false
+		}
+		return judge(before.tally, last.tally, float64(n))
 	}
-	for n := fewestFeigned; n <= mostFeigned; n *= 4 {
+	var inFavor, against streak
+	for n := fewestFeigned; n <= mostFeigned && last.err == nil; n *= 4 {
+		began := readAt
 		if err := i.feign(ctx, op, n); err != nil {
 			return err
 		}
-		after := i.readPlugins(ctx)
-		if after.err != nil {
-			return after.err
-		}
-		switch holds, fails := judge(before.tally, after.tally, float64(n)); {
-		case after.loaded != before.loaded:
-			return errReloaded
-		case fails:
+		if holds, fails := recount(n); fails {
 			return objection
-		case holds:
+		} else if holds || last.err != nil {
+			return last.err
+		}
+		took := time.Since(began)
+		pause.For(ctx, took+rand.N(took+1)) // at random, so that no other gateway keeps step
+		holdsWithout, failsWithout := recount(n / 2)
+		if inFavor.add(failsWithout && !holdsWithout) {
 			return nil
 		}
-		before = after
+		if against.add(holdsWithout && !failsWithout) {
+			return objection
+		}
 	}
-	return objection
+	return cmp.Or(last.err, errTooBusy)
+}
+
+// A streak is how many contrasts in a row have agreed.
+type streak int
+
+func (s *streak) add(agrees bool) (enough bool) {
+	if *s++; !agrees {
+		*s = 0
+	}
+	return *s == leastContrasts
 }
 
 // feign makes up another node for each request, so that no cache answers in a webhook's place.
@@ -134,7 +165,7 @@ func (i *inspector) feign(ctx context.Context, op Op, n int) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(feignedAtOnce)
+	all.SetLimit(max(feignedAtOnce, n/8))
 	for range n {
 		all.Go(func() error {
 			node, namespace, name := op.example()

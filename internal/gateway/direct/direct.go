@@ -34,6 +34,7 @@ type Writer struct {
 	finder    *finder.Finder // nil unless it writes Events
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
+	prefix    string       // of the apiservers' keys
 }
 
 // A table is where one resource is stored.
@@ -47,7 +48,7 @@ func (t *table) key(namespace, name string) string { return t.prefix + namespace
 
 // Start returns a Writer that works until ctx ends. It remembers up to copyBytes of each resource's objects.
 func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
-	d := &Writer{tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
+	d := &Writer{prefix: o.Cluster.EtcdPrefix, tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
 	for _, resource := range o.Resources {
 		prefix := o.Cluster.EtcdPrefix + string(resource) + "/"
 		endpoints := o.Cluster.Endpoints(o.Cluster.Owner([]byte(prefix)))
@@ -62,8 +63,17 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	}
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
-	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Log: log})
+	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Readable: d.readable, Log: log})
 	return d, err
+}
+
+// readable is false beside an etcd that has the namespaces, since this store's answers then say nothing of the rules.
+func (d *Writer) readable(ctx context.Context, resource string) bool {
+	answers := make(chan bool, 2)
+	d.unified.Read(ctx, d.prefix+resource+"/", func(_ store.Copy, err error) { answers <- err == nil })
+	d.unified.Peek(ctx, d.prefix+"namespaces/"+probeNamespace, func(found store.Copy, err error) { answers <- err != nil || found.Revision > 0 })
+	first, second := <-answers, <-answers
+	return first && second
 }
 
 // Narrow is the finder's, for any GET. It needs the evidence for direct writes, which shows that the apiservers read their Events from this store.

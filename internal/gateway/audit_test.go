@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+)
+
+func TestTheAuditPolicyOfABusyAPIServerIsTested(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		logsEvents     bool
+		othersUnlogged int64 // between two readings of the metrics
+		says           string
+	}{
+		"a true copy":           {false, 0, "writing directly"},
+		"a stale copy":          {true, 0, "copy the policy"},
+		"a stale copy, unknown": {true, 10_000, "too many other requests"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			book, r := new(rulebook), newRig(t)
+			var logged, unlogged atomic.Int64
+			policy, log := filepath.Join(t.TempDir(), "policy"), must(os.CreateTemp(t.TempDir(), "log"))
+			defer log.Close()
+			r.options.Log = slog.New(slog.NewTextHandler(log, nil))
+			r.start(r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, "/events") {
+					map[bool]*atomic.Int64{true: &logged, false: &unlogged}[c.logsEvents].Add(1)
+					w.WriteHeader(http.StatusUnsupportedMediaType)
+				} else if book.serve(w, r); r.URL.Path == "/metrics" {
+					const series = "apiserver_audit_level_total{level=%q} %d\n"
+					fmt.Fprintf(w, series+series, "Metadata", logged.Add(10_000), "None", unlogged.Add(c.othersUnlogged))
+				}
+			}))
+			r.write(policy, []byte(`{"apiVersion": "audit.k8s.io/v1", "kind": "Policy", "rules": [{"level": "Metadata", "verbs": ["list"]}, {"level": "None"}]}`))
+			clears := r.clearing(book, policy)
+			eventually(t, "the log to say: "+c.says, func() bool {
+				return strings.Contains(string(must(os.ReadFile(log.Name()))), c.says) && clears() != c.logsEvents
+			})
+		})
+	}
+}
