@@ -15,6 +15,8 @@ Three things came with that:
 - A connection to an apiserver that is given up is now closed with no linger, so that the kernel drops the requests that it has not delivered. This came from reading, and has no test.
 
 **Not done.** The gateway does not ping a node before each write, as a router pings its clients. So, as behind an apiserver, a hang-up counts from when it has been passed on.
+No gateway can do better for all of its callers. Until a hang-up arrives, that caller looks like one that waits, and only a question to it tells them apart. HTTP/1.1 has no such question.
+And any write may be forwarded, to a kube-apiserver that answers the router's pings by itself.
 
 **Tests.** `TestAWriteIsCanceledAtTheStoreBeforeItIsLost`, `TestBothTriesOfASwapAreCanceledAndTheirRoutersStaySilent`, `TestASwapWhoseCallerHasLeftWaitsForNoTTLLease`, and a case of `TestFramesGetTheirAnswers`.
 
