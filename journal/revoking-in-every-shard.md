@@ -17,14 +17,23 @@ These were judged by argument, and not built. **We chose two phases,** which `in
 No step is tied to the client. One ping after the last intent replaces the pings of all steps, so a far client needs three round trips and no reader can overtake it.
 Our first sketch tied only the home's commit. That is unsound: its ping may be older than a holder's intent.
 
-**What cannot be had.** If the home goes down between the intents and the parts' end, a holder cannot know the outcome. It must refuse reads for the whole outage, or delete a key
-that a read has found, or leave the keys. The first lets one shard stop another, and the second breaks a promise. So after about 3.5 s its intent lapses, and the part is left to its timer or to another Revoke.
-The client has then been told only `request timed out`.
+**A holder in doubt.** If the home goes down between the intents and the parts' end, or a holder hears from neither home nor router, it cannot know the outcome.
+
+| Option | Result |
+|---|---|
+| Its intent lapses after about 3.5 s | Built first. It is a guess, and [left Revokes partial](bugs/a-revoke-stayed-partial.md) |
+| It refuses all linearizable reads until it knows | As at 5fccd61: one shard's outage stops another, and the gets of renewals |
+| It refuses only what names the lease or its keys, until it knows or the part expires | Chosen. Stripes learn of the doubt as a seal |
+
+Reads of other keys still wait a while, so that their revisions settle a Revoke that meets no fault. After that they go on.
+Such a revision, or a watch's progress, may then come before the deletion. Only the second option avoids that, since a revision that is given out while the outcome is unknown can neither show the deletion nor rule it out.
 
 **What it costs.**
 
-- Cluster version 10: one write, one read and a snapshot record. Until `finalize`, a Revoke works as in 22ef8551.
+- Cluster version 10: one write, one read and a snapshot record. Until `finalize` there are no intents, so a Revoke that times out can stay partial. Unlike 22ef8551, it is already refused while a shard with a part is down or its client is too far.
 - A Revoke is refused while a shard with a part is down or has the `CORRUPT` alarm, as at 5fccd61.
 - With parts it takes two more commits in turn, four more reads and two pings. Without, it takes one more serializable read. We did not measure the rate.
-- Linearizable reads of the lease's shards wait for it: at most 50 ms and two round trips for a stalled client's first try, about 0.6 s and a probe for a dead router, and about 3.5 s for a home that stays down. Writes do not wait.
+- Writes and linearizable reads that name the lease or its keys wait for it, and fail while the home is down. That includes a list whose range has such a key.
+- Other linearizable reads of its shards wait at most 3.5 s, or 50 ms in a critical shard. Other writes do not wait.
+- While a striped shard has an intent, each linearizable read goes to its stripe's leader, which asks the ordering group itself.
 - A client whose ping is over 2.5 s is refused. It could not finish a Revoke before either.

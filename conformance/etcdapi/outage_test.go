@@ -70,6 +70,8 @@ func TestEventShardDown(t *testing.T) {
 	}
 
 	cluster.Resume(replicas...)
+	eventually(t, "the shard to answer", func() bool { _, err := unified.Get(within(t), eventKey); return err == nil })
+	expectKept(t, unified, []string{podKey, eventKey})
 	eventually(t, "a revoke to succeed", func() bool {
 		err := rpctypes.Error(revokeOnce(within(t), unified, id))
 		return err == nil || errors.Is(err, rpctypes.ErrLeaseNotFound)

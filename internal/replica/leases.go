@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -23,16 +24,19 @@ func (r *reader) start(q question, allowed bool) {
 	go r.startAfterRevokes(q, revokes)
 }
 
-// startAfterRevokes has a read sent again if it waits long, since the replica may no longer lead.
+// startAfterRevokes waits only so long. The state then refuses the read if it names a key that is still in doubt.
 func (r *reader) startAfterRevokes(q question, revokes []<-chan struct{}) {
 	defer r.conn.Flush()
-	late := time.After(shardapi.ResendWithin / 2)
+	patience := shardapi.ResendWithin / 2
+	if r.self.Shard.Class.Policy().Protected { // a renewal may need a get
+		patience = 50 * time.Millisecond
+	}
+	waiting, cancel := context.WithTimeout(q.ctx, patience)
+	defer cancel()
 	for _, settled := range revokes {
 		select {
 		case <-settled:
-		case <-late:
-			r.startSettled(q, false)
-			return
+		case <-waiting.Done():
 		}
 	}
 	r.startSettled(q, true)

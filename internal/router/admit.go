@@ -109,7 +109,7 @@ func (c *claim) count(code shardapi.Code) {
 	switch code {
 	case shardapi.OK:
 		c.record(traffic.OK)
-	case shardapi.Refused:
+	case shardapi.Refused, shardapi.LeaseSealed:
 		c.record(traffic.Refused)
 	case shardapi.NoSpace, shardapi.AlarmedNoSpace, shardapi.AlarmedCorrupt:
 		c.record(traffic.NoSpace)

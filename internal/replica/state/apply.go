@@ -161,7 +161,7 @@ func (s *Store) doChores(commands int) {
 	if expiring {
 		s.leases.expire(budget)
 	}
-	s.leases.dropLapsedIntents()
+	s.leases.ageIntents()
 	s.leases.former.forgetEnded(s.clock)
 	s.sessions.forgetIdle(s.clock)
 	s.comparison.forgetCheckpoint(s.clock)

@@ -130,6 +130,7 @@ func (o *ordering) switchEdition() {
 		for _, id := range slices.Sorted(maps.Keys(o.leases.seals)) {
 			l.issueSeal(id, o.leases.seals[id])
 		}
+		o.leases.tellDoubts(l)
 		l.epoch, l.last, l.heardAt, l.keepsPast, l.dated = o.notes[i].Epoch, o.revision, o.clock, true, true
 	}
 	o.serve(o.planned.Number, ledgers)

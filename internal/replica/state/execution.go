@@ -34,6 +34,7 @@ type execution struct {
 	work         int64 // apart from the keys visited and the reply: see takeWork
 	mostWork     int64 // past which a read gives up, or 0
 	pricesValues bool
+	linearizable bool
 	expected     int64         // the size of the reply, if tooLarge has measured it
 	gaveUp       shardapi.Code // why a read has ended early, or OK
 	goesOn       func() bool   // see Asker
@@ -71,6 +72,9 @@ func (x *execution) write(session uint64) (code shardapi.Code, detail int64) {
 	x.notePastReads()
 	if x.visitsTooMuch() || x.unpacksTooMuch() {
 		return shardapi.TooMuchWork, 0
+	}
+	if x.doubt() != 0 {
+		return shardapi.LeaseSealed, 0
 	}
 	x.expected = 0
 	if code := x.prepare(shardapi.NamesLoans(session)); code != shardapi.OK {
@@ -216,7 +220,7 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leases.exists(op.Lease):
 		return shardapi.LeaseNotFound
-	case x.store.leases.seals[op.Lease] != 0:
+	case x.store.leases.sealOf(op.Lease) != 0:
 		return shardapi.LeaseSealed
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound

@@ -7,7 +7,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// readGets answers OpGets. It passes a key that is fenced or large, and any that comes after a page of answers,
+// readGets answers OpGets. It passes a key that is fenced, in doubt or large, and any that comes after a page of answers,
 // so that no get fails for another, or waits long behind it.
 func (x *execution) readGets(body []byte) shardapi.Code {
 	var room [mvcc.AheadKeys][]byte
@@ -26,7 +26,7 @@ func (x *execution) readGets(body []byte) shardapi.Code {
 
 func (x *execution) answerGet(key []byte, v *mvcc.Version) {
 	switch {
-	case x.store.moves.guard.refusesSpan(etcdwire.Span{Key: key}):
+	case x.store.moves.guard.refusesSpan(etcdwire.Span{Key: key}), v != nil && x.store.leases.inDoubt(v.Lease()):
 		x.out = etcdwire.AppendPassed(x.out)
 	case v == nil:
 		x.out = etcdwire.AppendAbsent(x.out)

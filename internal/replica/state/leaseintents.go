@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -10,12 +11,15 @@ import (
 // wholeRevokes is the version that brought intents, the lists of expired leases, and the dates of parts' grants.
 const wholeRevokes version.Number = 10
 
-// An intent says that a Revoke may be about to end a lease or part: see leaseparts.Home.Revoke.
+// An intent says that a Revoke may be about to end a lease or part: see leaseparts.Home.Revoke. It puts that in doubt: see leasedoubt.go.
+// The home's lapses. A holder cannot know the outcome by itself, so its intent only becomes overdue.
 type intent struct {
 	name    uint64
-	until   time.Duration // on the shard's clock
-	settled chan struct{} // closed once reads see what came of it
+	until   time.Duration // on the shard's clock; 0 once it is overdue
+	settled chan struct{} // closed once reads see what came of it, or that it is overdue
 }
+
+func (i intent) overdue() bool { return i.until == 0 }
 
 func (ls *leases) intend(body []byte) shardapi.Code {
 	c, err := shardapi.ParsePartChange(body)
@@ -38,6 +42,7 @@ func (ls *leases) intend(body []byte) shardapi.Code {
 		return shardapi.LeaseSealed
 	default:
 		ls.intents[c.ID] = intent{c.Replaces, after(ls.clock, c.Left), make(chan struct{})}
+		ls.tellDoubt(c.ID)
 	}
 	return shardapi.OK
 }
@@ -56,13 +61,25 @@ func (ls *leases) hasIntent(id int64, name uint64) bool {
 func (ls *leases) dropIntent(id int64) {
 	if i, ok := ls.intents[id]; ok {
 		delete(ls.intents, id)
-		ls.settled = append(ls.settled, i.settled)
+		if ls.tellDoubt(id); !i.overdue() {
+			ls.settled = append(ls.settled, i.settled)
+		}
 	}
 }
 
-func (ls *leases) dropLapsedIntents() {
+func (ls *leases) ageIntents() {
+	var due []int64
 	for id, i := range ls.intents {
-		if i.until <= ls.clock {
+		if !i.overdue() && i.until <= ls.clock {
+			due = append(due, id)
+		}
+	}
+	slices.Sort(due)
+	for _, id := range due {
+		if l, _ := ls.find(id); l.isPart() {
+			ls.settled, ls.intents[id] = append(ls.settled, ls.intents[id].settled), intent{name: ls.intents[id].name}
+			ls.tellDoubt(id)
+		} else {
 			ls.dropIntent(id)
 		}
 	}
@@ -76,7 +93,7 @@ func (ls *leases) releaseReads() {
 	ls.settled = nil
 }
 
-// UnsettledRevokes returns a channel for each Revoke that may yet delete keys here without its client, which is closed once it has or cannot.
+// UnsettledRevokes returns a channel for each Revoke that may yet delete keys here without its client, which is closed once it has, or cannot, or is overdue.
 func (s *Store) UnsettledRevokes() (all []<-chan struct{}) {
 	if !s.stats.Load().LeaseChores.Due[shardapi.SettleIntents] {
 		return nil
@@ -84,7 +101,9 @@ func (s *Store) UnsettledRevokes() (all []<-chan struct{}) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, i := range s.leases.intents {
-		all = append(all, i.settled)
+		if !i.overdue() {
+			all = append(all, i.settled)
+		}
 	}
 	return all
 }

@@ -35,9 +35,6 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	case shardapi.OpSeal:
 		return ls.seal(c)
 	case shardapi.OpPartEnd:
-		if ls.fate(c.ID, c.Number) == shardapi.PartHeld && !ls.hasIntent(c.ID, c.Replaces) {
-			return shardapi.LeaseChanged, 0
-		}
 		ls.endPart(c.LeasePart)
 	default:
 		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {
@@ -117,6 +114,8 @@ func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
 		return shardapi.LeaseNotFound
 	case fate == shardapi.PartLost || part.untimed():
 		return shardapi.LeaseChanged
+	case part.closed && ls.inDoubt(c.ID):
+		return shardapi.LeaseSealed
 	case part.closed:
 		part.closed, part.deadline, part.date = false, 0, ls.dateOf(c.ID)
 	}
@@ -164,10 +163,8 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 	case listed && old.Number == c.Number:
 	case listed && old.Number != c.Replaces:
 		return shardapi.LeaseChanged, 0
-	case ls.seals[c.ID] != 0:
+	case ls.sealOf(c.ID) != 0:
 		return shardapi.LeaseSealed, 0
-	default:
-		ls.dropIntent(c.ID) // whose Revoke does not know of this part
 	}
 	ls.parts.Set(c.LeasePart)
 	return shardapi.OK, int64(l.deadline - ls.clock)

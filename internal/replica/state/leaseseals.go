@@ -30,7 +30,9 @@ func (ls *leases) seal(c shardapi.PartChange) (code shardapi.Code, lifter int64)
 		return shardapi.OK, 0 // it takes no put as it is
 	}
 	if l, _ := ls.find(c.ID); l.closed { // stripes must know a part to keep its seal
-		ls.renewPart(c)
+		if ls.renewPart(c) == shardapi.LeaseSealed {
+			return shardapi.LeaseSealed, 0
+		}
 	}
 	number := max(firstSeal+int64(ls.clock+sealTime), old+1)
 	if ls.setSeal(c.ID, number); old != 0 {
@@ -49,7 +51,7 @@ func (ls *leases) lapsedSeals() (ids []int64) {
 		return nil
 	}
 	for id, number := range ls.seals {
-		if _, deciding := ls.intents[id]; time.Duration(number-firstSeal) <= ls.clock && !deciding {
+		if time.Duration(number-firstSeal) <= ls.clock && !ls.inDoubt(id) {
 			ids = append(ids, id)
 		}
 	}
@@ -76,10 +78,14 @@ func (ls *leases) setSeal(id, number int64) {
 	if ls.seals[id] = number; number == 0 {
 		delete(ls.seals, id)
 	}
+	ls.tellSeal(id)
+}
+
+func (ls *leases) tellSeal(id int64) {
 	for i := range ls.ordering.ledgers {
 		l := &ls.ordering.ledgers[i]
 		if _, neverTold := l.owedLeases[id]; !neverTold || !l.away(ls.clock) { // or else payOwed does
-			l.issueSeal(id, number)
+			l.issueSeal(id, ls.sealOf(id))
 		}
 	}
 }

@@ -228,7 +228,7 @@ func (o *ordering) payOwed(l *ledger) {
 		}
 		l.issue(added)
 		for _, owed := range added.Leases {
-			if number := o.leases.seals[owed.ID]; number != 0 {
+			if number := o.leases.sealOf(owed.ID); number != 0 {
 				l.issueSeal(owed.ID, number)
 			}
 		}
@@ -345,7 +345,7 @@ func (x *execution) appendFrontier() shardapi.Code {
 	for i := range o.ledgers {
 		l := &o.ledgers[i]
 		floorLogged := l.floor.number <= l.issued-uint64(len(l.queue))
-		if f.Last[i] = l.last; floorLogged && !o.owes(l) && !l.away(o.clock) {
+		if f.Last[i] = l.last; floorLogged && !o.owes(l) && !l.away(o.clock) && len(o.leases.intents) == 0 { // only a stripe knows which keys are in doubt
 			f.Terms[i] = l.ordered.Term
 		}
 	}

@@ -35,6 +35,8 @@ type Asker struct {
 	MostWork int64
 	// PricesValues makes a read of large values, by their keys, count as such a scan.
 	PricesValues bool
+	// A Linearizable read may not name a key whose lease is in doubt.
+	Linearizable bool
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
 	// Brief asks for changes in the form of package brief.
@@ -58,7 +60,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	}
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsBrief, x.omit = asker.MostWork, asker.Dictionaries, asker.Brief, asker.Omit
-	x.askerTakesEdits = asker.Edits
+	x.askerTakesEdits, x.linearizable = asker.Edits, asker.Linearizable && op != shardapi.OpMoveRange
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
@@ -238,6 +240,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	if op != shardapi.OpMoveRange && x.store.moves.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
+	if code := x.refusalInDoubt(); code != shardapi.OK {
+		return code
+	}
 	request := &x.request.Ops[0]
 	if request.Revision > 0 {
 		oldest := x.compacted
@@ -266,6 +271,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 func (x *execution) readTxn(body []byte) shardapi.Code {
 	if x.request.Parse(shardapi.OpReadTxn, body) != nil {
 		return shardapi.Malformed
+	}
+	if code := x.refusalInDoubt(); code != shardapi.OK {
+		return code
 	}
 	if x.declines() {
 		return shardapi.Underpriced

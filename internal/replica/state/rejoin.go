@@ -170,6 +170,7 @@ func (o *ordering) resetLeasesOf(ledgers ...*ledger) {
 	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: o.revision, Leases: o.leases.told()}
 	for _, l := range ledgers {
 		l.issueChange(reset)
+		o.leases.tellDoubts(l)
 	}
 }
 

@@ -50,14 +50,13 @@ func Tend(ctx context.Context, cluster *topology.Cluster, shard string, store *t
 					homes = append(homes, s.Name)
 				}
 				h := Home{Name: shard, Shards: others.reach, Holders: func() []string { return cluster.Latest().Holders(shard) }}
+				began := time.Now()
 				if err := h.DoChore(ctx, chore, homes); err == nil {
 					listedIn, usedAt = chores.Epoch, time.Now()
 				} else {
 					log.Warn(delay, "error", err)
-					others.hangUp()                      // their replicas may have moved
-					if chore != shardapi.SettleIntents { // for which reads wait
-						pause.For(ctx, retryAfter)
-					}
+					others.hangUp() // their replicas may have moved
+					pause.For(ctx, retryAfter-time.Since(began))
 				}
 			}
 		})

@@ -12,19 +12,19 @@ import (
 
 // A lease with parts is revoked in every shard or in none.
 //
-//  1. The router records an intent at the home, and then at each holder. A shard's linearizable reads wait for the intents that it has.
+//  1. The router records an intent at the home, and then at each holder. It seals the lease there, and holds back every write and linearizable read of its keys.
 //  2. It sees that its client still waits. So any read that begins once the client has given up meets the intent, or its outcome.
-//  3. The home ends the lease if it still has the intent. That decides it. A new part, and time, take the home's intent away.
+//  3. The home ends the lease if it still has the intent. That decides it. Time takes the home's intent away.
 //  4. The router ends the parts. So do their holders' leaders, which ask the home what has come of each intent.
 //
-// A holder's reads must not wait for ever on a home that is down. So its intent lapses too, and since reads
-// may then have found the keys, only its timer or another Revoke ends that part.
+// A holder keeps its intent until it knows the outcome, or its part expires. Reads of other keys wait too, so that
+// their revisions settle the Revoke, but only until the intent is overdue: a home that is down must not stop the holder.
 const (
 	// The home's intent lasts for leastIntent and the wait for the client, which is leastPatience and two round trips. Each try doubles both constants.
 	leastIntent, leastPatience = 500 * time.Millisecond, 50 * time.Millisecond
 	mostDoublings              = 2
 	mostPatience               = 2500 * time.Millisecond
-	// decisionTime is how much longer a holder's intent lasts. The home can elect another leader in it.
+	// decisionTime is how much later a holder's intent is overdue. The home can elect another leader in it.
 	decisionTime = 3 * time.Second
 )
 
@@ -41,7 +41,10 @@ type intent struct {
 func (h Home) revokeEverywhere(ctx context.Context, t admission.Ticket, lease shardapi.LeaseFacts, try int) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
 	// No read should wait for a Revoke that a dead shard or a silent client is sure to fail.
 	if err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error {
-		_, _, err := h.Shards.look(ctx, part)
+		held, _, err := h.Shards.look(ctx, part)
+		if held.Intent != 0 && held.Home == h.Name { // an earlier try's, whose holder may not reach the home
+			return h.Shards.settleIntent(ctx, part.Shard, held)
+		}
 		return err
 	}); err != nil {
 		return reply, left, err
@@ -58,7 +61,7 @@ func (h Home) revokeEverywhere(ctx context.Context, t admission.Ticket, lease sh
 		deciding, cancel := context.WithTimeout(presence.Detach(ctx), i.lasting+decisionTime)
 		defer cancel()
 		reply, left, err = h.revokeAtHome(deciding, systemTicket(), lease.ID, lease.Grant, i.name)
-		if err == nil && reply.Code == shardapi.OK && h.endParts(deciding, left, i.name) == nil {
+		if err == nil && reply.Code == shardapi.OK && h.endParts(deciding, left) == nil {
 			left.Parts = nil
 		}
 	}
@@ -125,5 +128,5 @@ func (shards Shards) settleIntent(ctx context.Context, holder string, held shard
 		return shards.intend(ctx, part, held.Intent, 0)
 	}
 	lease.Parts = []shardapi.LeasePart{part}
-	return h.endParts(ctx, lease, held.Intent)
+	return h.endParts(ctx, lease)
 }

@@ -2,13 +2,14 @@ package leaseparts
 
 import (
 	"context"
-	"errors"
 	"math"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -118,29 +119,53 @@ func TestASplitGivesNoPartToALeaseThatIsRevokedBetweenItsReads(t *testing.T) {
 	})
 }
 
-func TestARevokeIsFinishedOnceItsHomeReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, h := withKeysInHolders(t)
-		go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
-		synctest.Wait()
-		for steps := 0; c.peek("a", 1).Kind == shardapi.WholeLease; steps++ {
-			if c.deliver(math.MaxInt32); steps > 100 {
-				t.Fatal("the lease did not end")
+// ask returns the codes of a linearizable read of a key, and of a put of it on a lease.
+func (s *testShard) ask(key string, lease int64) [2]shardapi.Code {
+	return [2]shardapi.Code{
+		s.ReadFor(state.Asker{Linearizable: true}, shardapi.OpRange, etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key)}), nil).Code,
+		s.run(shardapi.OpPut, etcdwire.AppendInt(etcdwire.AppendBytes(nil, 1, []byte(key)), 3, lease)).Code,
+	}
+}
+
+// withHoldersInDoubt has had a Revoke's router die and its home go down, either just after the commit or before.
+func withHoldersInDoubt(t *testing.T, commits bool) *clients {
+	c, h := withKeysInHolders(t)
+	go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
+	for synctest.Wait(); c.hasWaiting() && (c.peek("x", 1).Intent == 0 || commits && c.peek("a", 1).Kind == shardapi.WholeLease); {
+		c.deliver(math.MaxInt32)
+	}
+	c.shards["a"].down = true
+	c.pass(ttl - time.Second/2)
+	c.dropWaiting()
+	return c
+}
+
+// endDoubt brings the home back.
+func (c *clients) endDoubt() {
+	home := c.shards["a"]
+	home.down, home.clock = false, home.clock+time.Second
+	c.pass(0)
+	c.runAlone(func(ctx context.Context) { c.doChores(ctx, "x"); c.doChores(ctx, "y") })
+}
+
+func TestAHolderNeverGuessesWhatItsHomeHasDecided(t *testing.T) {
+	for _, commits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := withHoldersInDoubt(t, commits)
+			holder := c.shards["x"]
+			holder.save()
+			if holder.restore(); holder.ask("0", 1) != [2]shardapi.Code{shardapi.NoLeader, shardapi.LeaseSealed} {
+				t.Error("the key that is in doubt is served")
 			}
-		}
-		c.dropWaiting()
-		c.shards["a"].down = true
-		c.pass(2*leastIntent + decisionTime)
-		c.dropWaiting()
-		c.shards["a"].down = false
-		for _, name := range append([]string{"a"}, holders...) {
-			c.runAlone(func(ctx context.Context) { c.doChores(ctx, name) })
-		}
-		var broken error
-		if c.keys() > 0 {
-			broken = errors.New("keys have outlasted their lease")
-		}
-		knownbug.Shows(t, "A Revoke that timed out can stay partial", broken)
-		c.pass(2 * shardapi.ResendWithin)
-	})
+			if holder.ask("other", 0) != [2]shardapi.Code{} || holder.UnsettledRevokes() != nil {
+				t.Error("another key is not")
+			}
+			c.endDoubt()
+			want := map[bool]shardapi.Code{true: shardapi.LeaseNotFound}[commits]
+			if got := holder.ask("0", 1); c.has("x", "0") == commits || c.has("y", "0") == commits || got != [2]shardapi.Code{shardapi.OK, want} {
+				t.Errorf("%d keys are left, and the codes are %v. It had committed: %t", c.keys(), got, commits)
+			}
+			c.pass(2 * shardapi.ResendWithin)
+		})
+	}
 }

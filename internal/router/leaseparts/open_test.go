@@ -3,7 +3,6 @@ package leaseparts
 import (
 	"context"
 	"errors"
-	"math"
 	"testing"
 	"testing/synctest"
 
@@ -11,28 +10,17 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-func TestARevokeIsFinishedThoughItsHomeGoesDownAsItCommits(t *testing.T) {
+func TestTheRevisionOfAnyReadSettlesARevokeWhoseHomeIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, h := withKeysInHolders(t)
-		go c.revoke(context.WithValue(c.Context(), callerKey{}, 0), h, 1, "")
-		for synctest.Wait(); c.peek("a", 1).Kind == shardapi.WholeLease && c.hasWaiting(); {
-			c.deliver(math.MaxInt32)
+		c := withHoldersInDoubt(t, true)
+		holder := c.shards["x"]
+		answered := holder.UnsettledRevokes() == nil && holder.ask("other", 0)[0] == shardapi.OK
+		revision := holder.Stats().Revision
+		var late error
+		if c.endDoubt(); answered && holder.Stats().Revision > revision {
+			late = errors.New("the key went at a later revision")
 		}
-		c.dropWaiting()
-		c.shards["a"].down = true
-		c.pass(ttl / 2)
-		c.dropWaiting()
-		c.shards["a"].down = false // the router stays dead
-		c.runAlone(func(ctx context.Context) { c.doChores(ctx, "x"); c.doChores(ctx, "y") })
-		var left error
-		if c.keys() > 0 {
-			left = errors.New("keys are left")
-		}
-		knownbug.Shows(t, "a Revoke leaves keys if its lease's shard goes down as it commits", left)
-		if c.runAlone(func(ctx context.Context) { c.revoke(ctx, h, 1, "") }); c.keys() > 0 {
-			t.Error("another Revoke leaves them too")
-		}
-		c.pass(2 * shardapi.ResendWithin)
+		knownbug.Shows(t, "A read of other keys may not settle a Revoke across shards that timed out", late)
 	})
 }
 

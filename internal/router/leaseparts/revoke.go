@@ -34,7 +34,7 @@ func (h Home) Revoke(ctx context.Context, t admission.Ticket, id int64, grant ui
 		case reply.Code == shardapi.LeaseNotFound: // its parts may have outlasted it
 			left, err = h.Facts(ctx, id)
 		}
-		if err != nil || h.endParts(ctx, left, 0) != nil {
+		if err != nil || h.endParts(ctx, left) != nil {
 			return shardapi.Reply{Code: shardapi.Unknown}, nil // something may have been revoked
 		}
 		return reply, nil
@@ -92,17 +92,17 @@ func (h Home) finish(ctx context.Context, lease shardapi.LeaseFacts) error {
 	if err != nil || reply.Code != shardapi.OK {
 		return cmp.Or(err, h.failure(reply.Code))
 	}
-	_ = h.endParts(ctx, left, 0) // or else they expire
+	_ = h.endParts(ctx, left) // or else they expire
 	return h.failure(shardapi.LeaseNotFound)
 }
 
-// endParts ends the parts that the home still lists of a lease that has ended. Unless intent is 0, each must still have that one.
-func (h Home) endParts(ctx context.Context, left shardapi.LeaseFacts, intent uint64) error {
+// endParts ends the parts that the home still lists of a lease that has ended.
+func (h Home) endParts(ctx context.Context, left shardapi.LeaseFacts) error {
 	if left.Kind == shardapi.WholeLease {
 		return nil
 	}
 	return each(left.Parts, func(_ int, part shardapi.LeasePart) error {
-		_, err := h.Shards.write(ctx, part.Shard, shardapi.OpPartEnd, shardapi.PartChange{LeasePart: part, Replaces: intent}.Append(nil))
+		err := h.Shards.end(ctx, part)
 		if err == nil {
 			_ = h.forget(ctx, part) // or else the home's leader does, once the lease's time is up
 		}
@@ -139,7 +139,7 @@ func (h Home) Free(ctx context.Context, id int64) error {
 	case left.Kind != shardapi.NoLease:
 		return h.failure(shardapi.LeaseExists)
 	}
-	return h.endParts(ctx, left, 0)
+	return h.endParts(ctx, left)
 }
 
 // FreeEverywhere is Free that also ends the parts which are only waiting to expire. It must come before a client

@@ -54,7 +54,7 @@ func (shards Shards) timePart(ctx context.Context, part shardapi.LeasePart, home
 		return err
 	case sign == listsIt:
 		lease.Parts = []shardapi.LeasePart{part}
-		return best.endParts(ctx, lease, 0)
+		return best.endParts(ctx, lease)
 	}
 	return shards.end(ctx, part)
 }

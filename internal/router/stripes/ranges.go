@@ -35,12 +35,12 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 		return c.readAt(ctx, q, op)
 	}
 	for {
-		now := c.present(ctx, q)
+		now, spokenFor := c.findPresent(ctx, q)
 		if now.Code != shardapi.OK {
 			return now
 		}
 		op.Revision = now.Revision
-		reply := c.readAt(ctx, shardclient.Read{Op: q.Op, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
+		reply := c.readAt(ctx, shardclient.Read{Op: q.Op, Linearizable: q.Linearizable && !spokenFor, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
 		if reply.Code != shardapi.Compacted { // which nobody who asks for the present may hear
 			reply.Revision = op.Revision
 			return reply

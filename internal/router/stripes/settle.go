@@ -138,13 +138,19 @@ func readsOnlyPresentKeys(q shardclient.Read) bool {
 
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	now, _ := c.findPresent(ctx, q)
+	return now
+}
+
+// findPresent also reports whether a frontier has spoken for every stripe.
+func (c *Client) findPresent(ctx context.Context, q shardclient.Read) (now shardapi.Reply, spokenFor bool) {
 	if q.Linearizable {
 		s, enough := c.NextRound().settle(ctx), true
 		for number := 0; enough && s.code == shardapi.OK && number < len(c.stripes); number++ {
 			enough = c.speaksFor(&s.Frontier, number)
 		}
 		if enough {
-			return shardapi.Reply{Code: s.code, Revision: s.Revision}
+			return shardapi.Reply{Code: s.code, Revision: s.Revision}, true
 		}
 	}
 	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
@@ -153,5 +159,5 @@ func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply
 			outcome.Revision = min(outcome.Revision, reply.Revision)
 		}
 	}
-	return outcome
+	return outcome, false
 }
