@@ -35,12 +35,26 @@ func TestATrialRestoreTakesNoMachineOfALiveCluster(t *testing.T) {
 	expect(t, client, "key", "live")
 
 	resume := f.pauseMachines(stores...)
-	time.Sleep(2 * twoRoundsOfAsking)
+	f.stop("edge") // it must remember that it has seen both run
+	f.start("edge")
+	time.Sleep(15*time.Second + 2*twoRoundsOfAsking) // longer than it takes silence for the end of a cluster
 	resume()
 	expect(t, client, "key", "live")
 
 	f.stopEach(stores) // which makes it a real restore
 	f.waitUntil("the routers to join the restore", func() bool { return lineage() != live })
+	expect(t, client, "key", "saved")
+}
+
+func TestRoutersJoinARestoreThoughTheirOldStoresAreSilent(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	saved, stores := filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	put(t, client, "key", "saved")
+	f.change("backup", saved)
+	put(t, client, "key", "lost")
+	defer f.pauseMachines(stores...)()
+	f.restoreElsewhere(saved, stores).waitReady()
 	expect(t, client, "key", "saved")
 }
 

@@ -101,6 +101,8 @@ type site struct {
 
 	Source   source `json:"source,omitempty"`
 	Unbidden uint64 `json:"unbidden,omitempty"` // drawn by a new directory, and kept until its routers may start; see unbidden.go
+	// Trials has the lineages of restores that claimed the machine while its own cluster was seen to run; see succession.go.
+	Trials []uint64 `json:"trials,omitempty"`
 	// OwnRules were in force under a release that let each machine have its own. Their denials hold here until the next `apply`.
 	OwnRules *access.Config `json:"own_rules,omitempty"`
 }
