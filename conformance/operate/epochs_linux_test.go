@@ -26,6 +26,15 @@ func placed(t *testing.T) *fleet {
 	return f
 }
 
+// generationAfterRestore returns the one that the first change of a restored cluster must make: its lineage's epoch.
+func (f *fleet) generationAfterRestore() int {
+	leader, err := f.admin().Catalog().Leader(patient(f.t))
+	if check(f.t, err); leader.State.Lineage.Epoch == 0 {
+		f.t.Fatal("the restored catalog has no epoch")
+	}
+	return int(leader.State.Lineage.Epoch)
+}
+
 func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 	t.Parallel()
 	for _, others := range []string{"running", "stopped"} {
@@ -35,6 +44,7 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 			f, first, saved := restoredOn(t, early...)
 			write(t, f.ConfigFile, read(t, first)+hiding)
 			f.push(f.file())
+			want := f.generationAfterRestore()
 			if others == "stopped" {
 				f.stopEach(early)
 			}
@@ -46,7 +56,7 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 			} else {
 				expectDenied(t, client, "/secret/a", true)
 			}
-			f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation > 0 })
+			f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation == want })
 			f.waitReady()
 			f.change("apply")
 			expectDenied(t, client, "/secret/a", true)
@@ -195,7 +205,8 @@ func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 			f, first, saved := restoredOn(t, "a", "b", "c")
 			write(t, f.ConfigFile, read(t, first)+hiding)
 			f.push(f.file())
-			f.waitUntil("c to have the denial", func() bool { return f.fileOn("c").Generation > 0 })
+			want := f.generationAfterRestore()
+			f.waitUntil("c to have the denial", func() bool { return f.fileOn("c").Generation == want })
 			f.stop("c")
 			f.wipe("a", "b")
 			write(t, f.ConfigFile, read(t, first))
