@@ -11,13 +11,13 @@ import (
 // So what it leaves open can be placed only beside the running cluster.
 
 // PlanBeside returns an operator's file with some processes moved to where a running cluster has them.
-// What the file adds or moves gets no port that is in use there. The text stays as it is, if that changes nothing.
-func PlanBeside(text []byte, running *Cluster, moved []string) ([]byte, error) {
+// What the file adds or moves gets no port that is in use there, and is left to no dead machine that it can do without. The text stays as it is, if that changes nothing.
+func PlanBeside(text []byte, running *Cluster, moved, dead []string) ([]byte, error) {
 	root, c, err := plan(text, nil)
 	if err != nil {
 		return nil, err
 	}
-	placed, err := c.beside(running, moved)
+	placed, err := c.beside(running, moved, dead)
 	if err != nil {
 		return nil, err
 	}
@@ -30,8 +30,8 @@ func PlanBeside(text []byte, running *Cluster, moved []string) ([]byte, error) {
 	return encode(root)
 }
 
-func (c *Cluster) beside(running *Cluster, moved []string) (*Cluster, error) {
-	s := &source{file: c.file, reserved: running.Addresses(), loose: Pins{}}
+func (c *Cluster) beside(running *Cluster, moved, dead []string) (*Cluster, error) {
+	s := &source{file: c.file, reserved: running.Addresses(), loose: Pins{}, dead: dead}
 	s.Placement = maps.Clone(s.Placement)
 	for name := range c.file.Placement {
 		r, machine := c.replicas[name], c.WantedOn(name)
@@ -41,7 +41,7 @@ func (c *Cluster) beside(running *Cluster, moved []string) (*Cluster, error) {
 				s.Placement[name] = running.file.Placement[name]
 			}
 		case name == hostListener(machine), running.ReplicaOn(name, machine) != nil: // it listens already
-		case moved != nil && own.machine == nil:
+		case own.machine == nil && (moved != nil || slices.Contains(dead, machine)):
 			s.loose[name] = machine
 		case moved != nil && own.port == 0, r != nil && (slices.Contains(s.reserved, r.Address) || slices.Contains(s.reserved, r.AdminAddress)) && running.Machine(machine) != nil:
 			s.Placement[name] = machine
@@ -68,7 +68,7 @@ func SetPlaces(running *Cluster) Edit {
 				known = append(known, p.ID)
 			}
 		}
-		placed, err := c.beside(running, known)
+		placed, err := c.beside(running, known, nil)
 		if err != nil {
 			return err
 		}

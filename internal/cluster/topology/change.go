@@ -7,7 +7,10 @@ import (
 )
 
 // A Change takes a cluster From the file that it has run by To another.
-type Change struct{ From, To *Cluster }
+type Change struct {
+	From, To *Cluster
+	Dead     []string // machines that get a new stripe only if it has no other place
+}
 
 // Check reports why the change cannot be made: stored keys would be stranded, or a shard's members would change.
 func (c Change) Check() error {
@@ -44,7 +47,7 @@ func (c Change) Check() error {
 
 // CheckAsCommand is Check for a change that a command makes, and so raises the generation.
 func (c Change) CheckAsCommand() error {
-	return Change{c.From, c.To.WithGeneration(c.From.Generation + 1)}.Check()
+	return Change{From: c.From, To: c.To.WithGeneration(c.From.Generation + 1)}.Check()
 }
 
 func (s *Shard) checkKeys(old *Shard, prefixes []string) error {

@@ -157,14 +157,14 @@ func (c Change) placeEditions(f file, outgoings map[string]outgoing, kept []*Sha
 	}
 	maps.Copy(f.Placement, places)
 	all := maps.Clone(f.Placement) // the first build drops the places of outgoing stripes
-	wanted, err := build(&source{file: f, reserved: c.From.Addresses()}, "", nil)
+	wanted, err := build(&source{file: f, reserved: c.From.Addresses(), dead: c.Dead}, "", nil)
 	if err != nil {
 		return nil, err
 	}
 	f = wanted.file
 	maps.Copy(all, f.Placement)
 	f.Placement, f.Outgoing = all, outgoings
-	both, err := build(&source{file: f, reserved: c.From.Addresses()}, "", nil)
+	both, err := build(&source{file: f, reserved: c.From.Addresses(), dead: c.Dead}, "", nil)
 	if err != nil {
 		return nil, err
 	}

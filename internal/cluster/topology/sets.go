@@ -19,7 +19,7 @@ func spareSets(sets int) int {
 
 // setsFor divides the machines that a shard's stripes may use. They stay one set if they are too few, or their zones too uneven.
 func (p *placer) setsFor(g *group) [][]*Machine {
-	pool := slices.DeleteFunc(slices.Clone(g.candidates), func(m *Machine) bool { return p.on[m].kept })
+	pool := slices.DeleteFunc(slices.Clone(g.candidates), func(m *Machine) bool { return p.on[m].kept || p.on[m].dead })
 	if p.isSpacious() { // the last sets are the last to be used, so large machines are left as spares for the other groups
 		slices.SortStableFunc(pool, func(x, y *Machine) int { return cmp.Compare(x.plannedMemory(), y.plannedMemory()) })
 	}

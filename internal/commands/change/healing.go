@@ -20,13 +20,14 @@ type Healed struct {
 
 	running *topology.Cluster // nil if no machine has a catalog
 	record  catalog.Healing
+	silent  []string
 }
 
 // AskHealed reads the latest copy of the catalog. It finds nothing if there is none, and leaves it to Apply to say so.
 func AskHealed(ctx context.Context, client *adminapi.Client) (h Healed, err error) {
-	if state := client.Catalog().Latest(ctx).State; state.Revision > 0 {
-		h.record = state.Healing
-		h.running, err = client.Cluster.ParseLater([]byte(state.File))
+	if latest := client.Catalog().Latest(ctx); latest.State.Revision > 0 {
+		h.record, h.silent = latest.State.Healing, latest.Silent
+		h.running, err = client.Cluster.ParseLater([]byte(latest.State.File))
 	}
 	return h, err
 }
@@ -56,11 +57,16 @@ func (h Healed) TakeIn(text []byte, out io.Writer) ([]byte, error) {
 				id, from, now)
 		}
 	}
-	planned, err := topology.PlanBeside(text, h.running, moved)
+	planned, err := topology.PlanBeside(text, h.running, moved, h.dead())
 	if err == nil && (h.HasMoved() || !bytes.Equal(planned, text)) {
 		err = (topology.Change{From: h.running, To: own}).CheckMoves() // a plan pins every process, which would hide such a move
 	}
 	return planned, err
+}
+
+// dead returns the machines that healing has given up, and that are still silent.
+func (h Healed) dead() []string {
+	return slices.DeleteFunc(slices.Clone(h.silent), func(name string) bool { return !h.Spares(h.running.Machine(name)) })
 }
 
 // outdated returns the processes that healing has moved, and that a file has on one of the machines where they have been.

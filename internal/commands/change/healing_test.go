@@ -19,8 +19,12 @@ type healedCluster struct {
 }
 
 func newHealedCluster(t *testing.T, stripes int) *healedCluster {
+	return newHealedClusterOn(t, "m1, m2, m3, m4, m5", stripes)
+}
+
+func newHealedClusterOn(t *testing.T, machines string, stripes int) *healedCluster {
 	c := &healedCluster{t: t, Healed: Healed{record: catalog.Healing{Left: map[string][]string{}}}}
-	text, err := topology.Plan(fmt.Appendf(nil, "machines: [m1, m2, m3, m4, m5]\nshards: [{name: default, stripes: %d, replicas: 3}]\n", stripes))
+	text, err := topology.Plan(fmt.Appendf(nil, "machines: [%s]\nshards: [{name: default, stripes: %d, replicas: 3}]\n", machines, stripes))
 	c.must(err)
 	c.running, err = topology.Parse(text)
 	c.must(err)
@@ -54,7 +58,7 @@ func (c *healedCluster) apply(edited string) []byte {
 	c.must(err)
 	target, err := topology.Parse(text)
 	c.must(err)
-	c.running, err = topology.Change{From: c.running, To: target}.Target()
+	c.running, err = topology.Change{From: c.running, To: target, Dead: c.dead()}.Target()
 	c.must(err)
 	return text
 }
@@ -77,6 +81,22 @@ func TestAnEditOfCountsClashesWithNothingThatRuns(t *testing.T) {
 					c.lose(lost)
 					c.expectStamped(c.apply(regexp.MustCompile(`stripes: \d, replicas: 3`).ReplaceAllString(c.text, to)))
 				})
+			}
+		}
+	}
+}
+
+func TestAnEditPlacesNothingOnAMachineThatHealingHasGivenUp(t *testing.T) {
+	for _, machines := range []string{"m1, m2, m3, m4, m5, m6", "m1, m2, m3, m4, m5, m6, m7, m8, m9"} {
+		for _, to := range []string{"stripes: 2, replicas: 5", "stripes: 3, replicas: 3", "stripes: 7, replicas: 3", "stripes: 1, replicas: 5"} {
+			for lost := range strings.SplitSeq(machines, ", ") {
+				c := newHealedClusterOn(t, machines, 2)
+				c.lose(lost)
+				c.silent, c.record.Dead = []string{lost}, []string{lost}
+				c.expectStamped(c.apply(strings.Replace(c.text, "stripes: 2, replicas: 3", to, 1)))
+				if left := c.running.ProcessesAt(lost); len(left) > 0 {
+					t.Errorf("with %s on %s, %s goes to the dead %s", to, machines, left[0].ID, lost)
+				}
 			}
 		}
 	}
