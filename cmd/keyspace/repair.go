@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -59,13 +58,7 @@ func recoverCommand() *cobra.Command {
 		if *catalog {
 			return repair.RecoverCatalog(cmd.Context(), client, *acceptLoss, cmd.OutOrStdout())
 		}
-		client, err := repair.ByCatalog(cmd.Context(), client, func(current *adminapi.Client, acceptLoss bool, progress io.Writer) error {
-			shards, err := namedShards(current.Cluster, []string{*name})
-			if err != nil {
-				return err
-			}
-			return repair.RecoverShard(cmd.Context(), current, shards[0], *from, acceptLoss, progress)
-		}, *acceptLoss, cmd.OutOrStdout())
+		client, err := repair.ByCatalog(cmd.Context(), client, *name, *from, *acceptLoss, cmd.OutOrStdout())
 		if err != nil || !*acceptLoss {
 			return err
 		}

@@ -106,20 +106,32 @@ func (s *site) unfoundedGroups(ctx context.Context, client *adminapi.Client, bef
 	return groups
 }
 
-// foundNewGroups creates their replicas. It comes before the file is saved, so no process has run on what an earlier attempt left.
+// foundNewGroups creates their replicas. It comes before the file is saved, so it may be repeated.
 func (s *site) foundNewGroups(groups []*topology.Shard) error {
-	for _, m := range s.processes() {
-		if m.Kind != topology.ReplicaKind || !slices.Contains(groups, m.Shard) {
+	for _, r := range s.ownReplicas() {
+		if !slices.Contains(groups, r.Shard) {
 			continue
 		}
-		if err := os.RemoveAll(s.dir.dataDir(m.ID)); err != nil {
-			return err
-		}
-		if err := replica.Found(s.cluster, m.ID, s.dir.dataDir(m.ID)); err != nil {
-			return fmt.Errorf("found %s: %w", m.ID, err)
+		if err := s.foundUnlessThere(r.ID); err != nil {
+			return fmt.Errorf("found %s: %w", r.ID, err)
 		}
 	}
 	return disk.OS().SyncDir(s.dir.path("data"))
+}
+
+// foundUnlessThere leaves a replica any log that it has, and deletes nothing that it finds. A recovered catalog can have forgotten that the group ran.
+func (s *site) foundUnlessThere(id string) error {
+	folder := s.dir.dataDir(id)
+	if owner, shard := s.ownerOf(folder); shard != nil && owner == s.identity(s.replica(id).Process()) {
+		return nil
+	}
+	if err := s.dir.setAsideForGood(id); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := replica.Found(s.cluster, id, folder); err != nil {
+		return errors.Join(err, os.RemoveAll(folder)) // it has only what this call wrote
+	}
+	return nil
 }
 
 // endFounding must come after cluster.yaml is durable, and before any process starts.
@@ -158,7 +170,7 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 		if theirs == nil {
 			continue // it does not answer, or its directory is new
 		}
-		if theirs.Generation > l.cluster.Generation && o.Layout == "" {
+		if state.Leap.Outdates(theirs.Generation, l.cluster.Generation) && o.Layout == "" {
 			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", o.Config)
 		}
 		if !isStore {
@@ -167,7 +179,7 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 		if err := checkSamePlaces(l.cluster, theirs, m.Name); err != nil && (o.Layout == "" || len(l.ownReplicas()) > 0) {
 			return err
 		}
-		if theirs.Generation == l.cluster.Generation && state.Revision > 0 {
+		if theirs.Generation >= l.cluster.Generation && !state.Leap.Outdates(theirs.Generation, l.cluster.Generation) && state.Revision > 0 {
 			alike++
 		}
 	}

@@ -53,12 +53,13 @@ func (s *site) setAsideEditions(before *site) error {
 			continue
 		}
 		var err error
-		switch serving := s.cluster.Shard(r.Shard.Whole.Name).Edition; {
-		case serving.Number > r.Shard.Edition.Number:
+		switch serving := s.cluster.Shard(r.Shard.Whole.Name); {
+		case serving != nil && serving.Edition.Number > r.Shard.Edition.Number:
 			err = before.keep(r)
-		case r.Shard.IsSpare(): // the change was called off
+		case r.Shard.IsSpare() && !catalog.HasRecovered(before.Revision, s.Revision): // the change was called off
 			err = cmp.Or(before.forgetWitness(r.Process()), s.dir.setAsideAs(r.ID, fmt.Sprint(droppedPrefix, r.ID, ".", time.Now().UnixNano())))
 		default: // a recovery has gone back, and these may have writes that it lost
+			err = before.label(r)
 		}
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
@@ -67,7 +68,7 @@ func (s *site) setAsideEditions(before *site) error {
 	return nil
 }
 
-func (s *site) keep(r *topology.Replica) error {
+func (s *site) label(r *topology.Replica) error {
 	file, err := s.cluster.Encode()
 	if err != nil {
 		return err
@@ -77,7 +78,11 @@ func (s *site) keep(r *topology.Replica) error {
 		return err
 	}
 	folder := dir(s.dir.dataDir(r.ID))
-	if err := folder.writeFile(folder.path(keptLabel), label); err != nil {
+	return folder.writeFile(folder.path(keptLabel), label)
+}
+
+func (s *site) keep(r *topology.Replica) error {
+	if err := s.label(r); err != nil {
 		return err
 	}
 	return cmp.Or(s.forgetWitness(r.Process()), s.dir.setAsideAs(r.ID, fmt.Sprint(keptPrefix, r.ID, ".", time.Now().UnixNano())))
@@ -88,6 +93,10 @@ func (s *site) keptIn(folder string) (kept keptStripe, ok bool) {
 	if !strings.HasPrefix(filepath.Base(folder), keptPrefix) { // one that was brought back still has its label
 		return kept, false
 	}
+	return s.labelIn(folder)
+}
+
+func (s *site) labelIn(folder string) (kept keptStripe, ok bool) {
 	label, err := os.ReadFile(filepath.Join(folder, keptLabel))
 	ok = err == nil && json.Unmarshal(label, &kept) == nil && kept.Lineage == s.Lineage && s.cluster.Shard(kept.Shard) != nil
 	return kept, ok
@@ -120,8 +129,8 @@ func hasSwitched(ctx context.Context, client *adminapi.Client, r *topology.Repli
 	return err == nil && s.ID == r.ID && s.Intact && s.Current() && (s.Opened || r.Shard.Whole == nil && s.Edition == r.Shard.Edition.Number), err
 }
 
-// keptStripes returns the old stripes of the site's lineage, by their folders.
-func (s *site) keptStripes() (map[string]keptStripe, error) {
+// keptStripes returns the stripes that read finds, by their folders.
+func (s *site) keptStripes(read func(folder string) (keptStripe, bool)) (map[string]keptStripe, error) {
 	all := map[string]keptStripe{}
 	for _, root := range []string{s.dir.path("moved"), s.dir.path("data")} {
 		entries, err := os.ReadDir(root)
@@ -130,7 +139,7 @@ func (s *site) keptStripes() (map[string]keptStripe, error) {
 		}
 		for _, entry := range entries {
 			folder := filepath.Join(root, entry.Name())
-			if kept, ok := s.keptIn(folder); ok {
+			if kept, ok := read(folder); ok {
 				all[folder] = kept
 			}
 		}
@@ -140,7 +149,7 @@ func (s *site) keptStripes() (map[string]keptStripe, error) {
 
 // bringBackStripes returns their files to the old stripes that a recovery has put back in the site's file.
 func (s *site) bringBackStripes() error {
-	all, err := s.keptStripes()
+	all, err := s.keptStripes(s.keptIn)
 	for folder, kept := range all {
 		if r := s.replica(kept.ID); r != nil && r.RaftID == kept.Member {
 			err = cmp.Or(err, os.Rename(folder, s.dir.dataDir(r.ID)), disk.OS().SyncDir(s.dir.path("data")))
@@ -151,7 +160,8 @@ func (s *site) bringBackStripes() error {
 
 // showOldStripes answers with a cluster file that has the stripes of ?shard= in ?edition=, if the machine has kept one of them.
 func (l *Local) showOldStripes(r *http.Request) (any, error) {
-	all, err := l.standing.Load().site.keptStripes()
+	now := l.standing.Load().site
+	all, err := now.keptStripes(now.labelIn)
 	for _, kept := range all {
 		if kept.Shard == r.FormValue("shard") && strconv.FormatUint(kept.Edition, 10) == r.FormValue("edition") {
 			return kept.File, nil

@@ -99,7 +99,7 @@ func (s site) after(to clerk.Copy, name string) *site {
 	if len(s.Machines) == 1 && s.Machines[0] != name {
 		s.Machines, s.Formerly = []string{name}, s.Machines[0]
 	}
-	if to.Operation.Kind == catalog.Apply || s.Revision > 0 && to.Cluster.Generation > s.cluster.Generation {
+	if to.Operation.Kind == catalog.Apply || s.Revision > 0 && to.Leap.Outdates(to.Cluster.Generation, s.cluster.Generation) {
 		s.OwnRules = nil
 	}
 	if slices.Contains(to.Admitted, s.Unbidden) {
@@ -124,7 +124,7 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
 		// Other machines may have been away too, so only the controller restarts a replica that serves.
 		due := !isReplica(m) && (moved || (missed || reverted != nil) && NeedsRestart(l.cluster, next.cluster, m)) ||
-			isReplica(m) && slices.Contains(reverted, m.Shard.Name)
+			isReplica(m) && slices.Contains(reverted, m.Shard.Name) && next.cluster.Shard(m.Shard.Name).Edition.Number < m.Shard.Edition.Number
 		return slices.ContainsFunc(staying, func(p topology.Process) bool { return p.ID == m.ID && p.Member == m.Member }) && !due && !slices.Contains(oldCopies, m.ID)
 	}))
 	if err := next.setAsideLeavers(oldCopies); err != nil {

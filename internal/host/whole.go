@@ -101,7 +101,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 	if err := l.openClerk(store, l.Machines[0]); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.clerk.Recover(), l.takeLatest(ctx)); err != nil {
+	if err := cmp.Or(l.clerk.Recover(nil), l.takeLatest(ctx)); err != nil {
 		return err
 	}
 	if err := cmp.Or(l.dir.endFounding(), ctx.Err()); err != nil {

@@ -18,6 +18,8 @@ It wins their election, and its report makes the ordering group take up that edi
 
 I first judged that before the recovery. An older test then had its change called off, since its replicas were still starting.
 
+**That fix lost data,** and [has been replaced](a-shards-recovery-rolls-the-catalog-back.md).
+
 **Not chosen.** Always asking for `recover --catalog` is simpler, but adds a step to the commonest recovery: one machine of three dead, and one wiped.
 
 **Tests.** `TestRecoverDoesNotForkAShardThatHasMovedOn`, `TestAMachineThatReturnsDoesNotUndoARecovery`.

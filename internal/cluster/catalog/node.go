@@ -106,14 +106,18 @@ func (n *Node) Vouch() {
 	}
 }
 
-// Recover makes this machine the only voter, with the latest state that it has. It loses any later revision.
-func (n *Node) Recover(now time.Duration) {
-	latest := n.State()
+// Latest returns the last state that the machine has, even if that may not be committed.
+func (n *Node) Latest() *State {
 	if n.disk.Accepted != nil {
-		latest = n.disk.Accepted.State
+		return n.disk.Accepted.State
 	}
-	next := latest.Next()
-	if latest.Revision == 0 {
+	return n.State()
+}
+
+// Recover makes this machine the only voter, with a state that is made from Latest. It loses any later revision.
+func (n *Node) Recover(now time.Duration, from *State) {
+	next := from.Next()
+	if n.Latest().Revision == 0 {
 		next.Lineage.ID = n.rand.Uint64() | 1
 	}
 	next.Revision += recoveryJump + n.rand.Uint64N(recoveryJump) // of two recoveries, one wins

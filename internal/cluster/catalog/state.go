@@ -28,6 +28,7 @@ type State struct {
 	// Its generation counts operators' changes only. FileRevision is the revision that last changed it.
 	File         string `json:"file"`
 	FileRevision uint64 `json:"file_revision"`
+	Leap         Leap   `json:"leap,omitzero"`
 
 	// Moving has the groups whose placement has changed, until each has been seen with a voter at every place, and no other member.
 	Moving []string `json:"moving,omitempty"`

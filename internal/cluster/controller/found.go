@@ -29,10 +29,10 @@ func (r *round) found() {
 // hasOnlyCopies reports whether a group is known not to have taken its keys over.
 func (r *round) hasOnlyCopies(group *topology.Shard) bool {
 	if !group.IsSpare() {
-		return group.Split == topology.Copying
+		return group.Split == topology.Copying // the clerk also asks the old shard
 	}
 	editions, fresh := r.Editions[group.Whole.Name]
-	return fresh && editions.Serving != group.Edition
+	return fresh && editions.Serving.Number == group.Whole.Edition.Number
 }
 
 func (r *round) lacksAMachine(group *topology.Shard) bool {

@@ -81,7 +81,7 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 	case (topology.Change{From: from, To: first}).AdvancesSplit() && next.Operation.Kind != catalog.Hold:
 		return nil, errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	next.Departing, next.Removed = departing, absentFrom(first, next.Removed)
+	next.Departing, next.Removed = departing, absentFrom(target, next.Removed)
 	followMachines(next, from, first)
 	followOperator(&next.Healing, from, first)
 	// A restore may take the generation back. Its epoch is past any that the old cluster reached, so that cluster's files cannot pass for current.

@@ -47,6 +47,8 @@ func (r *round) restripeShard(shard *topology.Shard) {
 		r.dropEdition(shard, false)
 	case shard.CalledOff:
 		plan.Edition = calledOff
+	case report.Serving.Number != shard.Edition.Number: // the new stripes would copy groups that lack the keys
+		r.block("the log of %s has other stripes than the file: run `keyspace recover --shard %[1]s`", shard.Name)
 	case report.Planned == spare:
 		r.wait("%s cannot switch yet: %s", shard.Name, report.Waiting)
 	case r.routersKnow(shard):

@@ -310,7 +310,7 @@ func TestACatalogWithoutAQuorumWaitsForAnOperator(t *testing.T) {
 			t.Fatal("it has a leader before the", how)
 		}
 		if how == "recover" {
-			first.node.Recover(w.now)
+			first.node.Recover(w.now, first.node.Latest())
 		} else {
 			first.node.Vouch()
 			second.node.Vouch()

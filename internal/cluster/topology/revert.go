@@ -15,10 +15,11 @@ func (c *Cluster) WithEarlierEdition(name string, earlier *Cluster, edition uint
 			return s.Whole == nil || s.Whole.Name != name || s.Edition.Number != edition
 		})
 	}
-	if shard == nil || shard.Whole != nil || edition >= shard.Edition.Number || len(stripes) == 0 && (earlier != nil || edition > 0) {
+	if shard == nil || shard.Whole != nil || edition == shard.Edition.Number || len(stripes) == 0 && (earlier != nil || edition > 0) {
 		return nil, fmt.Errorf("%q has no earlier edition %d of its stripes", name, edition)
 	}
-	f.Editions, f.Outgoing, f.Placement, f.Shards = maps.Clone(f.Editions), maps.Clone(f.Outgoing), maps.Clone(f.Placement), slices.Clone(f.Shards)
+	f.Editions, f.Outgoing, f.Placement, f.Shards = map[string]uint64{}, maps.Clone(f.Outgoing), maps.Clone(f.Placement), slices.Clone(f.Shards)
+	maps.Copy(f.Editions, c.file.Editions)
 	if f.Editions[name] = edition; edition == 0 {
 		delete(f.Editions, name)
 	}
@@ -47,10 +48,10 @@ func (c *Cluster) WithEarlierEdition(name string, earlier *Cluster, edition uint
 	return (Change{From: c, To: target}).KeepingMembers()
 }
 
-// Reverted names the shards that the change takes back to an earlier edition, as only a recovery does.
+// Reverted names the shards that the change gives other stripes than their spares, as only a recovery does.
 func (c Change) Reverted() (shards []string) {
 	for _, s := range c.To.Served() {
-		if old := c.From.shards[s.Name]; old != nil && s.Edition.Number < old.Edition.Number {
+		if old := c.From.shards[s.Name]; old != nil && s.Edition != old.Edition && (old.Spares == nil || s.Edition != old.Spares[0].Edition) {
 			shards = append(shards, s.Name)
 		}
 	}

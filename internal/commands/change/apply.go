@@ -38,7 +38,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	before := s.cluster
-	if target, err = (topology.Change{From: before, To: target}).Target(); err != nil {
+	if target, err = (topology.Change{From: before, To: target, Dead: o.Healed.dead()}).Target(); err != nil {
 		return err
 	}
 	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
@@ -134,7 +134,7 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o ApplyOptions) error {
 	change := topology.Change{From: s.cluster, To: target}
 	first, err := change.FirstStep()
-	if target.Generation < s.cluster.Generation && (err != nil || !s.isAimingAt(target, first)) {
+	if s.state.Leap.Outdates(s.cluster.Generation, target.Generation) && (err != nil || !s.isAimingAt(target, first)) {
 		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
 			target.Generation, s.cluster.Generation)
 	}

@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
@@ -75,26 +77,51 @@ func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss boo
 	if !acceptLoss {
 		return fmt.Errorf("%w: to restart the catalog from the copy on %s, see that the missing machines stay off, and repeat with --accept-data-loss", errUnconfirmed, best.Machine)
 	}
-	if err := client.Post(ctx, best.Address, "/catalog/recover", nil, nil); err != nil {
-		return err
-	}
-	leader, err := catalog.Leader(ctx)
+	lost, err := whatWasLost(client.Cluster, best.State, supervisors)
 	if err != nil {
 		return err
 	}
-	if err := keepDenials(ctx, client, leader.State); err != nil {
-		return fmt.Errorf("the catalog is recovered, but may lack a denial of your file until you run `keyspace apply`: %w", err)
+	leader, err := restartCatalog(ctx, client, best, lost)
+	if err == nil {
+		say("%s leads the catalog: run `keyspace apply` with your latest cluster file", leader.Machine)
 	}
-	say("%s leads the catalog: run `keyspace apply` with your latest cluster file", leader.Machine)
-	return nil
+	return err
 }
 
-// keepDenials gives a recovered catalog the denials of the caller's file, if that is of a generation which was lost.
-func keepDenials(ctx context.Context, client *adminapi.Client, state catalog.State) error {
-	recovered, err := client.Cluster.ParseLater([]byte(state.File))
-	if err != nil || recovered.Generation >= client.Cluster.Generation {
-		return err
+func restartCatalog(ctx context.Context, client *adminapi.Client, from adminapi.Supervisor, lost *catalog.Lost) (leader adminapi.Supervisor, err error) {
+	if err := client.Post(ctx, from.Address, "/catalog/recover", lost, nil); err != nil {
+		return leader, err
 	}
-	_, err = client.Catalog().Request(ctx, catalog.Request{Rules: new(client.Cluster.Admission.And(recovered.Admission))})
-	return err
+	return client.Catalog().Leader(ctx)
+}
+
+// whatWasLost gathers what the caller's file, and the machines with no seat, know of later revisions than a copy's.
+func whatWasLost(own *topology.Cluster, survivor catalog.State, supervisors map[string]adminapi.Supervisor) (*catalog.Lost, error) {
+	var lost catalog.Lost
+	note := func(later *topology.Cluster, removed []string) {
+		lost.Generation, lost.Removed = max(lost.Generation, later.Generation), append(lost.Removed, removed...)
+		lost.Rules = new(cmp.Or(lost.Rules, &later.Admission).And(later.Admission))
+	}
+	file, err := own.ParseLater([]byte(survivor.File))
+	if err != nil {
+		return nil, err
+	}
+	if own.Generation != file.Generation && own.Generation > survivor.Leap.Base(file.Generation) {
+		note(own, own.Removed)
+	}
+	for _, name := range withLaterCopies(supervisors, survivor) {
+		later, err := own.ParseLater([]byte(supervisors[name].State.File))
+		if err != nil {
+			return nil, fmt.Errorf("the copy on %s: %w", name, err)
+		}
+		note(later, supervisors[name].State.Removed)
+	}
+	return &lost, nil
+}
+
+func withLaterCopies(supervisors map[string]adminapi.Supervisor, than catalog.State) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(supervisors)), func(name string) bool {
+		s := supervisors[name].State
+		return s.Lineage != than.Lineage || s.FileRevision <= than.FileRevision
+	})
 }

@@ -31,11 +31,20 @@ func AsSwitched(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 // isSwitchInDoubt reports whether a shard's log has been recovered since a time, and may have lost a switch that a missing replica of the spares has seen.
 // If that one returned, its stripes would take over again, without the writes that came after the recovery.
 func isSwitchInDoubt(ctx context.Context, client *adminapi.Client, shard *topology.Shard, since time.Time) bool {
-	mayHaveOpened := func(spare *topology.Shard) bool {
-		return slices.ContainsFunc(survey(ctx, client, spare), func(s *replica.Status) bool { return s == nil || s.Opened })
-	}
-	return slices.ContainsFunc(shard.Spares, mayHaveOpened) && leads(ctx, client, shard, func(s *replica.Status) bool {
-		return s.Epoch >= uint64(since.Unix()) && s.Edition == shard.Edition.Number
+	return mayHaveSwitched(ctx, client, shard) && leads(ctx, client, shard, func(s *replica.Status) bool {
+		return (shard.CalledOff || s.Epoch >= uint64(since.Unix())) && s.Edition == shard.Edition.Number
+	})
+}
+
+// wouldPutSwitchInDoubt is isSwitchInDoubt beforehand. It waits for replicas that are only starting.
+func wouldPutSwitchInDoubt(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string) bool {
+	return mayHaveSwitched(ctx, client, shard) && errors.Is(Recover(ctx, client, shard, from, false, io.Discard), errUnconfirmed) &&
+		!soon(ctx, func() bool { return !mayHaveSwitched(ctx, client, shard) })
+}
+
+func mayHaveSwitched(ctx context.Context, client *adminapi.Client, shard *topology.Shard) bool {
+	return slices.ContainsFunc(shard.Spares, func(spare *topology.Shard) bool {
+		return slices.ContainsFunc(survey(ctx, client, spare), func(s *replica.Status) bool { return s == nil || s.Opened || s.LogClosed || s.Replaying })
 	})
 }
 
@@ -61,7 +70,7 @@ func requestCallOff(ctx context.Context, client *adminapi.Client, shard string) 
 		return err
 	}
 	file, err := client.Cluster.ParseLater([]byte(leader.State.File))
-	if err != nil {
+	if err != nil || file.Shard(shard).Spares == nil || file.Shard(shard).CalledOff {
 		return err
 	}
 	if file, err = file.WithOneEdition(shard, false); err != nil {

@@ -14,97 +14,147 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-// A recovery takes a shard's members and stripes from the catalog. A copy with no quorum behind it may have missed a change of those,
-// and a machine that returned with that change would undo the recovery. So such a copy is first made the latest, by recovering the catalog.
+// A recovery takes a shard's members and stripes from the catalog. A copy with no quorum behind it may have missed a change, of any shard.
+//
+// Invariant: a shard's recovery never makes such a copy overrule a later one. It restarts the catalog only if every machine answers and none
+// has a later copy. Otherwise it leaves the catalog to the machines that return, and refuses if there is a sign that they would undo its work.
 
-// A Restart recovers a shard as a client's file has it. Unless acceptLoss is set, it only says what it would do.
-type Restart func(current *adminapi.Client, acceptLoss bool, progress io.Writer) error
-
-// ByCatalog runs a Restart by a file that no returning machine can overrule, and returns the client that has that.
-func ByCatalog(ctx context.Context, own *adminapi.Client, restart Restart, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
+// ByCatalog recovers a shard as the catalog has it, and returns the client that has that file.
+func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
 	latest := own.Catalog().Latest(ctx)
 	current, err := own.Current(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if latest.Leads || latest.State.Revision == 0 { // a catalog that has not been founded has made no change
-		return current, restart(current, acceptLoss, progress)
+		return current, recoverShard(ctx, current, name, from, acceptLoss, progress)
 	}
 	var plan bytes.Buffer
-	err = restart(current, false, &plan)
+	err = recoverShard(ctx, current, name, from, false, &plan)
 	needed := errors.Is(err, errUnconfirmed)
 	if !needed || !acceptLoss {
 		_, _ = plan.WriteTo(progress)
 	}
-	if !needed && (err != nil || !acceptLoss || !IsCatalogLost(ctx, current)) {
+	if !needed && (err != nil || !acceptLoss) {
 		return current, err
 	}
-	if doubt := vetCopy(ctx, own, latest.State); doubt != nil {
+	isLast, doubt := vetCopy(ctx, own, latest.State, name)
+	if needed && doubt != nil {
 		if _, trouble := own.Catalog().Leader(ctx); trouble != nil {
 			return nil, doubt
 		}
 	}
-	if !acceptLoss {
-		return nil, fmt.Errorf("%w. Unless the catalog has a leader by then, that first restarts it from the copy on %s", err, latest.Machine)
-	}
-	if err := RecoverCatalog(ctx, own, true, progress); err != nil {
+	switch {
+	case !acceptLoss:
 		return nil, err
+	case isLast && IsCatalogLost(ctx, current):
+		leader, err := restartCatalog(ctx, own, latest, nil)
+		if err != nil {
+			return nil, err
+		}
+		_, _ = fmt.Fprintf(progress, "%s leads the catalog: run `keyspace apply` with your latest cluster file\n", leader.Machine)
+	case !needed:
+		return current, nil
 	}
 	if current, err = own.Current(ctx); err != nil {
 		return nil, err
 	}
-	return current, restart(current, true, progress)
+	return current, recoverShard(ctx, current, name, from, true, progress)
 }
 
-// vetCopy refuses a copy of the catalog if the machines that do not answer may have gone on without it. Only the operator can know that they stay off.
-// One machine is no majority of a catalog or a shard, unless an operator has shrunk those, which the caller's file then shows.
-func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State) error {
+// vetCopy reports whether a copy of the catalog is known to be the last that is left. It refuses the copy if the machines that do not answer
+// may have taken a shard elsewhere. One machine is no majority of a shard, unless an operator has shrunk that, which the caller's file then shows.
+func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State, name string) (isLast bool, doubt error) {
 	file, err := own.Cluster.ParseLater([]byte(state.File))
 	if err != nil {
-		return err
+		return false, err
 	}
 	machines, outdated := file.Machines, own.Cluster.Generation > file.Generation
 	if outdated {
 		machines = slices.Concat(machines, own.Cluster.Machines)
 	}
 	supervisors := own.Patient().Supervisors(ctx, slices.Concat(file.Machines, own.Cluster.Machines))
-	var silent []string
+	if later := withLaterCopies(supervisors, state); len(later) > 0 {
+		return false, fmt.Errorf("%s has a later copy of the catalog, which the other machines have yet to take: try again", later[0])
+	}
+	var silent, stores []string
 	for _, m := range machines {
-		if _, answers := supervisors[m.Name]; !answers && (!m.RunsOnlyRouters() || slices.Contains(file.Stores(), m)) && !slices.Contains(silent, m.Name) {
-			silent = append(silent, m.Name)
+		if _, answers := supervisors[m.Name]; answers || slices.Contains(silent, m.Name) {
+			continue
+		}
+		if silent = append(silent, m.Name); !m.RunsOnlyRouters() || slices.Contains(file.Stores(), m) {
+			stores = append(stores, m.Name)
 		}
 	}
-	if len(silent) > 1 || len(silent) == 1 && outdated {
-		return fmt.Errorf("the catalog has no quorum, and the shard may have moved on with the machines that do not answer (%s). Nothing was changed: start `keyspace host` there. "+
-			"If they are gone for good, see that they stay off, and first run `keyspace recover --catalog`", adminapi.Abridge(silent, false))
+	if isInSplit(file, name) && len(silent) > 0 {
+		return false, errMayHaveMovedOn(silent)
 	}
-	for name, s := range supervisors {
-		if s.State.Lineage == state.Lineage && s.State.FileRevision > state.FileRevision {
-			return fmt.Errorf("%s has a later copy of the catalog, which the other machines have yet to take: try again", name)
-		}
+	switch changed := outdated && layoutOf(own.Cluster, name) != layoutOf(file, name); {
+	case len(stores) > 1 || len(stores) == 1 && changed:
+		return false, errMayHaveMovedOn(stores)
+	case changed:
+		return false, errors.New("the catalog has no quorum, and its last copy lacks a change of the shard that your file has. Nothing was changed: first run `keyspace recover --catalog`")
 	}
-	return nil
+	return len(silent) == 0 && !outdated, nil
 }
 
-// RecoverShard restarts those of a shard's groups that are down, or the one stripe that it is given.
-func RecoverShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) (err error) {
-	if to := findReversion(ctx, client, shard); to != nil {
-		if client, err = revert(ctx, client, *to, acceptLoss, progress); err != nil {
-			return err
+func errMayHaveMovedOn(silent []string) error {
+	return fmt.Errorf("the catalog has no quorum, and the shard may have moved on with the machines that do not answer (%s). Nothing was changed: start `keyspace host` there. "+
+		"If they are gone for good, see that they stay off, and first run `keyspace recover --catalog`", adminapi.Abridge(silent, false))
+}
+
+// layoutOf spells out the groups of a shard, where their replicas are, and the shards that were split off it.
+func layoutOf(file *topology.Cluster, name string) string {
+	var parts []any
+	for _, group := range file.Shards {
+		if named := file.Shard(name); named != nil && (group.Served() == named.Served() || group.From == named.Served()) {
+			for _, r := range group.Replicas {
+				parts = append(parts, r.ID, r.Address, group.IsSpare())
+			}
 		}
-		shard = client.Cluster.Shard(shard.Name)
 	}
-	if err := finishSwitch(ctx, client, shard, acceptLoss, progress); err != nil {
+	return fmt.Sprintln(parts...)
+}
+
+// isInSplit reports whether a group gives or gets keys in a split that has not cut over.
+func isInSplit(file *topology.Cluster, name string) bool {
+	group := file.Shard(name)
+	return group != nil && slices.ContainsFunc(file.Shards, func(s *topology.Shard) bool {
+		return s.Split == topology.Copying && (s == group.Served() || s.From == group.Served())
+	})
+}
+
+// recoverShard restarts those of a shard's groups that are down, or the one stripe that it is given.
+func recoverShard(ctx context.Context, client *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (err error) {
+	shard := client.Cluster.Shard(name)
+	if shard == nil {
+		return fmt.Errorf("the cluster has no shard %q", name)
+	}
+	to, err := findReversion(ctx, client, shard)
+	if err == nil && to != nil {
+		client, err = revert(ctx, client, *to, acceptLoss, progress)
+	}
+	if err != nil {
 		return err
 	}
-	if shard, err = AsSwitched(ctx, client, shard); err != nil {
+	if err := finishSwitch(ctx, client, client.Cluster.Shard(name), acceptLoss, progress); err != nil {
+		return err
+	}
+	if shard, err = AsSwitched(ctx, client, client.Cluster.Shard(name)); err != nil {
 		return err
 	}
 	restart, began := Recover, time.Now()
 	if len(shard.Stripes) > 0 {
 		restart = RecoverStriped
 	}
-	if err := restart(ctx, client, shard, from, acceptLoss, progress); err != nil || !acceptLoss || !isSwitchInDoubt(ctx, client, shard, began) {
+	// The catalog has it before the log is forced, so the cluster carries it out even if the command dies.
+	calledOff := acceptLoss && wouldPutSwitchInDoubt(ctx, client, shard, from)
+	if calledOff {
+		if err := requestCallOff(ctx, client, name); err != nil {
+			return fmt.Errorf("a replica that does not answer may have switched to the new stripes of %s, so that change must first be called off: %w", name, err)
+		}
+	}
+	if err := restart(ctx, client, shard, from, acceptLoss, progress); err != nil || !acceptLoss || !calledOff && !isSwitchInDoubt(ctx, client, shard, began) {
 		return err
 	}
 	return callOff(ctx, client, shard, progress)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,34 +14,59 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A machine that missed a change of stripes has the shard's keys only in the old ones. If it is the survivor, the shard goes back to those.
+// A catalog that is recovered from its copy forgets the change. If the shard's log has it, the file goes back to the stripes of that.
 
-// findReversion returns how to take a shard back, or nil unless that is the only way to have keys in every stripe.
-func findReversion(ctx context.Context, client *adminapi.Client, shard *topology.Shard) *catalog.Reversion {
-	if shard.Whole != nil || shard.Edition.Number == 0 || leads(ctx, client, shard, always) {
-		return nil
+// findReversion returns how to give a shard the stripes of its log, or nil unless the file's are others and lack keys.
+func findReversion(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (*catalog.Reversion, error) {
+	inFile := func(edition uint64) bool {
+		return edition == shard.Edition.Number || shard.Spares != nil && edition == shard.Spares[0].Edition.Number
+	}
+	if shard.Whole != nil || leads(ctx, client, shard, func(s *replica.Status) bool { return !s.Replaying && inFile(s.Edition) }) {
+		return nil, nil
 	}
 	order, ok := loadedLogs(ctx, client, shard)
-	to := catalog.Reversion{Shard: shard.Name}
-	for _, s := range order {
-		to.Edition = max(to.Edition, s.Edition)
+	if !ok || len(order) == 0 {
+		return nil, nil
 	}
-	if !ok || len(order) == 0 || to.Edition >= shard.Edition.Number || !hasLostAStripe(ctx, client, shard) {
-		return nil
-	}
-	if !slices.ContainsFunc(order, func(s *replica.Status) bool { return !s.Unstriped }) {
-		return &to
+	best := slices.MaxFunc(order, func(a, b *replica.Status) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Edition, b.Edition))
+	})
+	to := &catalog.Reversion{Shard: shard.Name, Edition: best.Edition}
+	forgotten := to.Edition > shard.Edition.Number
+	switch {
+	case inFile(to.Edition), !forgotten && !hasOutlived(ctx, client, shard, best) && !hasLostAStripe(ctx, client, shard):
+		return nil, nil
+	case best.Unstriped:
+		return to, nil
 	}
 	for _, s := range client.Patient().Supervisors(ctx, client.Cluster.Machines) {
 		asking, stop := context.WithTimeout(ctx, leaderWithin)
 		err := client.Get(asking, s.Address, fmt.Sprintf("/old-stripes?shard=%s&edition=%d", url.QueryEscape(shard.Name), to.Edition), &to.File)
 		if stop(); err == nil {
-			return &to
+			return to, nil
 		}
 	}
-	return nil
+	if !forgotten {
+		return nil, nil
+	}
+	return nil, fmt.Errorf("the keys of %s are in edition %d of its stripes, which no machine that answers has: start one that ran them, or restore a backup", shard.Name, to.Edition)
+}
+
+// hasOutlived reports whether an ordering group's log was recovered, with other stripes, after the file's stripes last served.
+func hasOutlived(ctx context.Context, client *adminapi.Client, shard *topology.Shard, order *replica.Status) bool {
+	return order.Epoch > 0 && eachStripe(shard, io.Discard, func(stripe *topology.Shard, _ io.Writer) error {
+		logs, ok := loadedLogs(ctx, client, stripe)
+		if !ok || slices.ContainsFunc(logs, func(s *replica.Status) bool {
+			return s.AwaitsOrder || max(s.Epoch, uint64(s.Revision>>shardapi.EpochShift)) >= order.Epoch
+		}) {
+			return errors.New("it may be the later")
+		}
+		return nil
+	}) == nil
 }
 
 // hasLostAStripe reports whether no replica that answers has ever had some stripe's keys. Most replicas of every stripe must answer, or those could return and serve.
@@ -65,9 +91,13 @@ func loadedLogs(ctx context.Context, client *adminapi.Client, group *topology.Sh
 	return slices.DeleteFunc(logs, func(s *replica.Status) bool { return s.LastIndex == 0 }), ok
 }
 
-// revert returns a client for the file with the earlier stripes, once the machines run those.
+// revert returns a client for the file with the log's stripes, once the machines run those.
 func revert(ctx context.Context, client *adminapi.Client, to catalog.Reversion, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
-	_, _ = fmt.Fprintf(progress, "what is left of %s is from before its stripes changed, and a new stripe has no copy of its keys; all writes since that change would be lost\n", to.Shard)
+	why := "what is left of %s is from before its stripes changed, so all writes that only its new stripes took would be lost\n"
+	if to.Edition > client.Cluster.Shard(to.Shard).Edition.Number {
+		why = "the catalog has forgotten the stripes that have the keys of %s\n"
+	}
+	_, _ = fmt.Fprintf(progress, why, to.Shard)
 	if !acceptLoss {
 		return nil, fmt.Errorf("%w: to take %s back to its old stripes, repeat with --accept-data-loss", errUnconfirmed, to.Shard)
 	}

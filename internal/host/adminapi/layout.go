@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -66,6 +67,12 @@ func (c *Client) checkNoSplit(ctx context.Context) error {
 func (c *Client) Owns(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) (bool, error) {
 	access, err := c.leadersAccess(ctx, shard)
 	return err == nil && (access.Owned == nil || access.Owned.Includes(keys)), err
+}
+
+// Serves reports whether a shard owns some keys and has no fence, so that no split can have opened another shard for them.
+func (c *Client) Serves(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) bool {
+	_, s, err := c.AwaitLeader(ctx, shard, func(s *replica.Status) bool { return s.Role == replica.RoleLeader && s.Healthy })
+	return err == nil && len(s.Access.MoveState.Fences) == 0 && (s.Access.Owned == nil || s.Access.Owned.Includes(keys))
 }
 
 // IsLoading reports whether a shard is closed until a split or an import opens it.

@@ -62,7 +62,7 @@ func (s survey) describe(own, file *topology.Cluster, stores map[string]Supervis
 	}
 	if trouble != nil {
 		status.Problem = trouble.Error()
-	} else if status.Leader = best.Machine; own.Generation < file.Generation {
+	} else if status.Leader = best.Machine; best.State.Leap.Outdates(file.Generation, own.Generation) {
 		status.Problem = OldFile
 	} else if hasOtherPlaces(own, file, best.State.Healing.Left) {
 		status.Problem = unappliedFile

@@ -4,7 +4,6 @@ package clerk
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
@@ -195,31 +194,6 @@ func (c *Clerk) StandBack(d time.Duration) {
 func (c *Clerk) Vouch() error {
 	c.do(func(time.Duration) { c.node.Vouch() })
 	return c.Save()
-}
-
-// serveRecover waits out a leader that has only just gone.
-func (c *Clerk) serveRecover(r *http.Request) (any, error) {
-	for began := time.Now(); c.View().Leader != "" && time.Since(began) < 2*catalog.LeaderLife; {
-		if !pause.For(r.Context(), tick) {
-			return nil, r.Context().Err()
-		}
-	}
-	return nil, c.Recover()
-}
-
-// Recover rebuilds the catalog from this machine's copy.
-func (c *Clerk) Recover() (err error) {
-	c.do(func(now time.Duration) {
-		switch leader := c.node.Leader(now); {
-		case leader != "":
-			err = errors.New("the catalog has a leader, on " + leader)
-		case c.copy.Cluster == nil || c.copy.Cluster.Machine(c.NameIn(c.copy.Cluster)) == nil:
-			err = errors.New("this machine has no copy of the catalog that lists it")
-		default:
-			c.node.Recover(now)
-		}
-	})
-	return errors.Join(err, c.Save())
 }
 
 // View returns the clerk's part of what its supervisor tells.

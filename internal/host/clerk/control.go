@@ -25,7 +25,6 @@ const (
 	reportTimeout = 8 * time.Second        // a supervisor may have to stop processes first
 	downTimeout   = 300 * time.Millisecond // for one that does not answer the catalog's messages either
 	orderTimeout  = 10 * time.Second
-	foundTimeout  = time.Second
 
 	mostSteps = 10_000 // that Progress keeps
 )
@@ -202,13 +201,7 @@ func (r *reign) ask(ctx context.Context, d controller.Decision) {
 		})
 	}
 	for _, group := range d.Found {
-		for _, replica := range group.Replicas {
-			asking.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, foundTimeout)
-				defer cancel()
-				_ = client.Post(ctx, replica.AdminAddress, "/found-by-majority", nil, nil) // the next decision repeats it
-			})
-		}
+		asking.Go(func() { foundByMajority(ctx, client, r.world.File, group) })
 	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(d.AskGroups))) {
 		asking.Go(func() {

@@ -1,0 +1,47 @@
+package clerk
+
+import (
+	"errors"
+	"net/http"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/controller"
+	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// serveRecover waits out a leader that has only just gone. The request has no body if no later copy can exist.
+func (c *Clerk) serveRecover(r *http.Request) (any, error) {
+	var lost *catalog.Lost
+	if r.ContentLength != 0 {
+		if err := adminserver.Decode(r, &lost); err != nil {
+			return nil, err
+		}
+	}
+	for began := time.Now(); c.View().Leader != "" && time.Since(began) < 2*catalog.LeaderLife; {
+		if !pause.For(r.Context(), tick) {
+			return nil, r.Context().Err()
+		}
+	}
+	return nil, c.Recover(lost)
+}
+
+// Recover rebuilds the catalog from this machine's copy. lost is nil if no later one can exist.
+func (c *Clerk) Recover(lost *catalog.Lost) (err error) {
+	c.do(func(now time.Duration) {
+		from := c.node.Latest()
+		switch leader := c.node.Leader(now); {
+		case leader != "":
+			err = errors.New("the catalog has a leader, on " + leader)
+		case c.copy.Cluster == nil || c.copy.Cluster.Machine(c.NameIn(c.copy.Cluster)) == nil:
+			err = errors.New("this machine has no copy of the catalog that lists it")
+		case lost != nil:
+			from, err = controller.Mend(from, c.NameIn(c.copy.Cluster), *lost, time.Now())
+		}
+		if err == nil {
+			c.node.Recover(now, from)
+		}
+	})
+	return errors.Join(err, c.Save())
+}
