@@ -1,40 +1,46 @@
 package operate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestFirstStripesKeepTheOrderOfAnEarlierTxnsEvents(t *testing.T) {
 	t.Parallel()
 	f := foundStriped(t, 1)
 	client := f.Dial(nil, f.waitReady().Endpoints...)
-	var keys []string
-	var puts []clientv3.Op
+	var puts, deletes []clientv3.Op
 	for i := 9; i >= 0; i-- {
 		key := fmt.Sprint("/a/", i)
-		keys, puts = append(keys, key), append(puts, clientv3.OpPut(key, "v"))
+		puts, deletes = append(puts, clientv3.OpPut(key, "v")), append(deletes, clientv3.OpDelete(key))
 	}
-	txn, err := client.Txn(patient(t)).Then(puts...).Commit()
-	check(t, err)
-	f.wantStripes(2)
-	f.change("apply")
-
-	var got []string
-	for _, e := range (<-client.Watch(patient(t), "/a/", clientv3.WithPrefix(), clientv3.WithRev(txn.Header.Revision))).Events {
-		got = append(got, string(e.Kv.Key))
+	var first int64
+	for _, ops := range [][]clientv3.Op{puts, deletes, puts} {
+		txn, err := client.Txn(patient(t)).Then(ops...).Commit()
+		check(t, err)
+		first = cmp.Or(first, txn.Header.Revision)
 	}
-	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(keys))) {
-		t.Fatalf("the events are those of %v", got)
+	history := func() (events []string) {
+		for heard := range client.Watch(patient(t), "/a/", clientv3.WithPrefix(), clientv3.WithRev(first), clientv3.WithPrevKV()) {
+			for _, e := range heard.Events {
+				events = append(events, fmt.Sprintf("%v %s %d %s", e.Type, e.Kv.Key, e.Kv.ModRevision, e.PrevKv.GetValue()))
+			}
+			if len(events) >= 3*len(puts) {
+				break
+			}
+		}
+		return events
 	}
-	var reordered error
-	if !slices.Equal(got, keys) {
-		reordered = fmt.Errorf("the order is %v", got)
+	want := history()
+	for _, stripes := range []int{2, 3} {
+		f.wantStripes(stripes)
+		f.change("apply")
+		if got := history(); len(got) != 3*len(puts) || !slices.Equal(got, want) {
+			t.Errorf("with %d stripes the events are %q, and they were %q", stripes, got, want)
+		}
 	}
-	knownbug.Shows(t, "a shard's first stripes reorder the events of an earlier Txn", reordered)
 }

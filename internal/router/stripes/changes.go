@@ -127,9 +127,13 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
 		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
-			body, buffer, through, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			body, buffer, through, several, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
 			if !fits && through < t.request.From {
 				return mergedPage{Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}}
+			}
+			if several != 0 && t.client.mayPrecedeStripes(several) && !t.client.restoreOrder(body) {
+				buffer.Recycle()
+				return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
 			}
 			t.handOut(through)
 			return mergedPage{shardapi.Reply{Revision: f.Revision, Body: body}, buffer, size > 0}

@@ -90,6 +90,7 @@ type Client struct {
 	pace               atomic.Int64 // the longest of theirs
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	settledIn          atomic.Int64 // the last round's time
+	stripedBy          atomic.Int64 // a revision that the shard is known to have written with stripes, or 0
 	calm               calm
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
@@ -195,6 +196,10 @@ func isOneKey(start, end []byte) bool {
 
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *session.Write) {
+	if w.Op == shardapi.OpCompact {
+		go c.compactOnceLevel(w)
+		return
+	}
 	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpDeleteRange {
 		c.order.Submit(w)
 		return

@@ -56,8 +56,8 @@ func bytesAt(events []event, revision int64) int {
 }
 
 // encodeChanges merges the events, and ends early with the revision that reaches maxBytes, or
-// before one that does not fit in a reply. It returns the last revision that it has covered.
-func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, buffer *link.Buffer, through int64, fits bool) {
+// before one that does not fit in a reply. It returns the last revision that it has covered, and the first that has several events, or 0.
+func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, buffer *link.Buffer, through, several int64, fits bool) {
 	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
 	body, buffer = link.Room(headBytes + maxBytes + min(maxBytes, slack))
 	body = body[:headBytes]
@@ -68,6 +68,8 @@ func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (bod
 				changes.Through = last - 1
 				break
 			}
+		} else if several == 0 {
+			several = last
 		}
 		if len(e.raw) > cap(body)-len(body) {
 			size := 0
@@ -85,5 +87,5 @@ func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (bod
 	head := changes.Append(nil)
 	body = body[headBytes-len(head):]
 	copy(body, head)
-	return body, buffer, changes.Through, fits
+	return body, buffer, changes.Through, several, fits
 }
