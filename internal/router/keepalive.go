@@ -33,6 +33,7 @@ const streamBytes, waitingRenewalBytes = 16 << 10, 12 << 10
 type renewal struct {
 	session.Write
 	port   *port
+	home   *shard // of the lease
 	id     int64
 	claim  claim
 	stream *rpc.Stream
@@ -52,7 +53,7 @@ func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
 
 // Done takes the home's reply.
 func (r *renewal) Done(reply shardapi.Reply) {
-	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted {
+	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted && r.port.keeperOf(lease) == nil {
 		r.finish(r.stream.Context(), reply)
 	} else if r.memory.take(waitingRenewalBytes) {
 		r.done, reply.Body = make(chan struct{}), bytes.Clone(reply.Body)
@@ -87,27 +88,28 @@ func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFact
 		if reply = (shardapi.Reply{Code: p.home.notInDoubt(err).code}); err == nil {
 			reply = p.home.client.Do(ctx, shardapi.OpLeaseKeepAlive, leaseparts.AskingFacts(encodeInts(r.id)), r.claim.ticket)
 		}
+	} else if keeper := p.keeperOf(lease); keeper != nil {
+		reply = r.renewImported(ctx, keeper, reply.Revision)
 	}
 	r.finish(ctx, reply)
 }
 
 // finish renews any parts that the home's reply lists, and sets the answer.
 func (r *renewal) finish(ctx context.Context, reply shardapi.Reply) {
-	home := r.port.home
 	ttl, _ := etcdwire.Int(reply.Body, 3)
 	lease, malformed := leaseparts.FactsIn(reply.Body)
 	err := cmp.Or(errorOf(reply), malformed)
 	if lease.Kind != shardapi.WholeLease {
 		ttl = 0
 	} else if err == nil && ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted) {
-		if err = home.leases().Renew(ctx, lease); outcomeOf(err).code == shardapi.LeaseNotFound {
+		if err = r.home.leases().Renew(ctx, lease); outcomeOf(err).code == shardapi.LeaseNotFound {
 			ttl, err = 0, nil
 		} else if err != nil {
 			err = outcome{code: shardapi.Unknown} // the home has renewed it
 		}
 	}
 	r.claim.count(outcomeOf(err).code)
-	r.answer, r.err = etcdwire.AppendInt(etcdwire.AppendInt(home.header(reply.Revision), 2, r.id), 3, ttl), err
+	r.answer, r.err = etcdwire.AppendInt(etcdwire.AppendInt(r.port.home.header(reply.Revision), 2, r.id), 3, ttl), err
 	close(r.done)
 }
 
@@ -192,7 +194,7 @@ func (p *port) startRenewal(stream *rpc.Stream, memory *streamCharges) (*renewal
 	if !ok {
 		return nil, etcdwire.ErrMalformed
 	}
-	r := &renewal{port: p, id: id, stream: stream, memory: memory, due: make(chan struct{})}
+	r := &renewal{port: p, home: p.home, id: id, stream: stream, memory: memory, due: make(chan struct{})}
 	r.done = r.due
 	if r.claim, err = p.admit(stream, p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err

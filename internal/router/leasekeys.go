@@ -29,6 +29,9 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 	}
 	c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 		lease, err := read(ctx, c.ticket, id)
+		if keeper := p.keeperOf(lease.facts); err == nil && keeper != nil {
+			lease, err = timeByKeeper(ctx, keeper, lease)
+		}
 		if err != nil {
 			return response{}, err
 		}
@@ -56,13 +59,13 @@ func (p *port) readLeaseTime(ctx context.Context, t admission.Ticket, id int64) 
 	if err != nil || lease.facts.Kind != shardapi.WholeLease {
 		return lease, err
 	}
-	return p.withParts(ctx, lease, nil)
+	return p.home.withParts(ctx, lease, nil)
 }
 
 // withParts gives a lease the time of the part that has least, and those keys of each shard that are its part's.
 // They must have been read since the lease was: a part that is held both before and after is the one that had them.
-func (p *port) withParts(ctx context.Context, lease gatheredLease, keys map[string][][]byte) (gatheredLease, error) {
-	parts, err := p.home.leases().Survey(ctx, lease.facts)
+func (s *shard) withParts(ctx context.Context, lease gatheredLease, keys map[string][][]byte) (gatheredLease, error) {
+	parts, err := s.leases().Survey(ctx, lease.facts)
 	if outcomeOf(err).code == shardapi.LeaseNotFound {
 		return lease.ended(), nil
 	}
@@ -145,7 +148,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (gat
 		}
 	}
 	if current {
-		return p.withParts(ctx, lease, keys)
+		return p.home.withParts(ctx, lease, keys)
 	}
 	select {
 	case <-cutover:

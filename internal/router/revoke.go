@@ -21,6 +21,9 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		ctx, cancel := context.WithDeadline(ctx, c.limit())
 		defer cancel()
 		reply, err := p.revoke(ctx, c.ticket, identity, id)
+		if err == nil && reply.Code == shardapi.LeaseNotFound && !p.unified {
+			reply, err = p.revokeImported(ctx, c.ticket, identity, id, reply)
+		}
 		if err != nil {
 			return response{}, p.home.notInDoubt(err)
 		}

@@ -8,4 +8,6 @@ Past those, a renewal that the home had applied was called refused, which ended 
 **Fix.** Both count against their connection's share of the port's memory, at 16 and 12 KiB. A renewal with no room is in doubt, and fails as if its part's shard were down.
 So a port takes about 58,000 such streams before it refuses the connections that have most. Speed was not measured.
 
-**Test.** `TestAnIdleKeepAliveStreamCountsAgainstItsConnection`. The tester's case of idle streams passes. We wrote a test of 40,000 waiting renewals, but 22ef8551 passed it too, so that half was never reproduced.
+**Test.** `TestAnIdleKeepAliveStreamCountsAgainstItsConnection`. The tester's case of idle streams passes. `TestAKeepAliveThatWasAppliedIsNotCalledRefused` fills both limits by hand, before a fake shard. With the keep-alives of 22ef8551 it gets `too many requests` for a renewal that the home had applied.
+
+Two tries on the programs of 22ef8551 got no refusal, with 40,000 and 44,800 renewals whose parts were stuck. In the second, on three busy cores, the streams timed out first.
