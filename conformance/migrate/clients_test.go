@@ -14,6 +14,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
@@ -111,4 +112,22 @@ func TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop(t *testing.T) {
 		!strings.Contains(output, "name each member's own endpoint") || strings.Contains(output, "Fencing") {
 		t.Errorf("got %v\n%s", err, output)
 	}
+}
+
+func TestAnEtcdThatIsStartedAgainAfterAnImportServesNoOldKey(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	old := cluster.Dial(nil, endpoint)
+	must(old.Put(t.Context(), "/a", "old"))(t)
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over") // after which the test starts etcd again
+	must(cluster.Client("").Put(t.Context(), "/a", "new"))(t)
+	if single(old).writable(t) {
+		t.Error("both stores take writes")
+	}
+	var stale error
+	if got, err := old.Get(t.Context(), "/a"); err == nil {
+		stale = fmt.Errorf("it served %v", got.Kvs)
+	}
+	knownbug.Shows(t, "an etcd that is started again after an import serves old keys", stale)
 }

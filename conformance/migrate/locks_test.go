@@ -16,6 +16,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // queueUp puts a lease in a lock's line, as clientv3 and the Lock service do.
@@ -194,4 +196,29 @@ func TestAnEmptyPrefixLetsNoExportPassAWaiter(t *testing.T) {
 	cluster := start(t, small)
 	leased(t, cluster.Client(""), 1, 600, "/lock/1")
 	refuse(t, cluster, "empty prefix", "export", "--to", cluster.StartEtcd(bump), "--cut-over", "--will-restart=")
+}
+
+// A lock's keys need no lease. The waiter asks for keys that are older than its own, as clientv3's mutex does.
+func TestAnExportDoesNotCutOverPastAWaiterWithNoLease(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	must(ours.Put(t.Context(), "/lock/holder", "a"))(t)
+	own := must(ours.Put(t.Context(), "/lock/waiter", "b"))(t).Header.Revision
+	waits := func(client *clientv3.Client) bool {
+		return len(must(client.Get(t.Context(), "/lock/", clientv3.WithPrefix(), clientv3.WithMaxCreateRev(own-1)))(t).Kvs) > 0
+	}
+	if !waits(ours) {
+		t.Fatal("the waiter passes the holder before the export")
+	}
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	exported := cluster.Dial(nil, endpoint)
+	if line := lineOf(t, exported, "/lock"); len(line) != 2 {
+		t.Fatalf("the lock's line is %q", line)
+	}
+	var passed error
+	if !waits(exported) {
+		passed = errors.New("the lock has two holders")
+	}
+	knownbug.Shows(t, "after an export, a waiter that was not restarted can pass a lock's holder", passed)
 }

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // startControlPlane returns an etcd with these keys under /registry/, beside those that any control plane has.
@@ -190,4 +192,37 @@ func TestAnImportChecksItsOverridesAgainBehindTheFence(t *testing.T) {
 	if tooLate := <-written; tooLate == nil && (err == nil || !strings.Contains(out, job)) {
 		t.Errorf("the import did not refuse to leave the Job behind: %v\n%s", err, out)
 	}
+}
+
+func TestAnImportRefusesAFlagThatEtcdShowsToBeWrong(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	const command = "k8s\x00\x1a\x0ekube-apiserver\x1aZ--etcd-servers-overrides=example.com/widgets#https://a:2379,batch/cronjobs#https://a:2379\x1a\x05--v=2"
+	endpoint := startControlPlane(t, cluster, map[string]string{"pods/kube-system/kube-apiserver-a": command, "ranges/servicenodeports": "x"})
+	must(cluster.Dial(nil, endpoint).Delete(t.Context(), "/registry/leases/", clientv3.WithPrefix()))(t)
+	other := cluster.StartEtcd(0)
+	for _, key := range []string{"/registry/cronjobs/shop/a", "/registry/leases/kube-node-lease/a"} {
+		must(cluster.Dial(nil, other).Put(t.Context(), key, "x"))(t)
+	}
+	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	refuse(t, cluster, "keeps batch/cronjobs in another etcd", importing...)
+	importing = append(importing, "--override", "/registry/cronjobs/="+other)
+	refuse(t, cluster, "the Leases are in an etcd that would be left behind", importing...)
+	succeed(t, cluster, append(importing, "--override", "/registry/leases/="+other)...)
+}
+
+func TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	must(cluster.Dial(nil, cluster.StartEtcd(0)).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
+	succeed(t, cluster, "import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over")
+	count := func(key string) int64 { return must(cluster.Client("").Get(t.Context(), key))(t).Count }
+	if count("/registry/pods/shop/a") != 1 {
+		t.Error("a key of the main etcd was left behind")
+	}
+	var left error
+	if count("/registry/cronjobs/shop/a") == 0 {
+		left = errors.New("the CronJob was left behind")
+	}
+	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides if the apiservers are not pods", left)
 }

@@ -49,3 +49,18 @@ An empty value is refused, since an unset shell variable gives one. Comparing th
 **Cost.** An operator who says `none` falsely is believed, also where the guesses would have objected.
 
 **Test.** `TestAnImportNeedsTheApiserversOverrides` replaces those above.
+
+## A false `none`
+
+**Found by** a review of the known issues. The operator's word stays the rule, but two signs now overrule it (`import_evidence.go`).
+
+- A pod of kube-apiserver has an item in its flag that no `--override` covers, and whose resource has no key in the main etcd and is not custom.
+- A control plane that has run has Nodes, and no Lease at all.
+
+A lack of Events is no sign, since they expire within an hour. An encrypted or compressed pod shows nothing.
+
+**Test.** `TestAnImportRefusesAFlagThatEtcdShowsToBeWrong`, which fails without it. **Cost.** A few small reads, also in the freeze. It was not measured.
+
+**Still open** where the apiservers are not pods. Take two control planes that differ only in that one has no CronJob, and the other keeps one with no Job in a second etcd.
+The named etcd and the command line are the same in both, so the command must do the same in both, and it must import the first. Only another input could tell them apart: the apiservers' own word, which takes credentials that an import does not have.
+`TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing` shows it.

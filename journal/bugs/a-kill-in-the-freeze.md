@@ -22,3 +22,12 @@ It writes a byte there before its first step of opening. If the pipe ends withou
 The lost machine is one too, as long as only the command has etcd's credentials. etcd does three things by the clock: it expires leases, compacts, and expires tokens. None of them allows a write that was refused, so only a request can lift a fence.
 On etcd 3.7.4, a key with a lease of 2 s was still there 6 s after the alarm went up, so not even a sign of the command's death can appear in etcd.
 A stand-by on another machine could send that request, once it had superseded the run in every shard and found none open. That means handing etcd's credentials to the supervisors, and was not built. Repeating the command on any machine does the same.
+
+## What a fix would have to give up
+
+**The import.** etcd lifts a fence only on a request, and with TLS only from a holder of its client key, which can read and write everything. If the one machine with that key dies, nobody can send the request.
+So either the key is copied to other machines, or the fence outlasts the machine. A supervisor that took keys and addresses over its admin port, and called them, would be a new way into etcd for the sake of a window of seconds.
+Leaving etcd unfenced is no way out: a write just before it stops would be acknowledged and never copied.
+
+**The export.** The command's last step in the cluster and its message to the operator cannot be one act. Suppose that it dies between them. The shards hold the same as if it had died just after the message, when clients may be writing to etcd.
+They must stay closed in that case, so they do in both. Printing first only moves the gap: the operator would move clients while a fence could still lapse.

@@ -56,3 +56,20 @@ The four patterns are deleted. Every run that cuts over now refuses any leased k
 **Cost.** A lone holder, or a service's registration, needs the flag too. A lock whose keys have no lease is still not noticed.
 
 **Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestAnExportDoesNotFinishACutoverPastAWaiter`.
+
+## A lock with no lease
+
+**Found by** a review of the known issues. Reproduced: with two keys under `/lock/` and no lease, the export cut over, and the waiter found no older key in etcd.
+
+**Tried, and undone.** We built the narrowest refusal that would catch clientv3's kind of lock with no lease: two keys under one name, with neither lease nor value.
+It refused the exports of four tests that have no lock, such as the queue in `TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder`. Their way on, `--will-restart`, would also start their versions again. And a lock whose keys have values still passed.
+
+**Open,** as it is for a client that `--will-restart` names and that is not restarted.
+
+1. **No copy is right for that client.** It asks for keys that were created before revision r, which the cluster issued. etcd must end above all the cluster's revisions, and its API moves one revision for each write.
+   So either it starts above r, and no key is older, or it takes a write for every revision since the holder's. One restore puts billions between them. Only writing etcd's files would avoid that.
+2. **No export can see that client.** Between two calls it has no watch or lease, and it may compare revisions in its own memory. The store is then the same as one with two plain keys.
+   Refusing those would refuse every export with keys that are not Kubernetes', which the manual promises to move.
+3. **`--will-restart` cannot be checked,** since the operator keeps that promise after the command has ended. Nor can the command keep clients off etcd, which runs before it does.
+
+**Test.** `TestAnExportDoesNotCutOverPastAWaiterWithNoLease` shows it.

@@ -45,3 +45,14 @@ The shards now open only once etcd has stopped (`import_stop.go`). That keeps bo
 Nothing keeps an operator or a service manager from starting etcd later.
 
 **Tests.** `TestAClientThatStaysOnEtcdHearsOfNoChange`, `TestAWriteThatEtcdTakesBeforeItStopsCallsTheImportOff`, `TestAnImportThatEndsInItsWaitLeavesEtcdInService`, `TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop`.
+
+## An etcd that is started again
+
+**Open.** It takes no write, but serves old keys and confirms keep-alives. `TestAnEtcdThatIsStartedAgainAfterAnImportServesNoOldKey` shows it.
+
+**Why no import can prevent it.** After the command has ended, only what it left in etcd's data can act. It has etcd's API and no access to the files.
+By that API it can change keys, leases, alarms, members and Auth. A serializable get depends on two of those, the keys and Auth, as the tables above found by trial.
+
+- Deleting the keys gives a forgotten client an empty store, which is a worse answer, and removes the way back.
+- Auth refuses a client that is no user. It lets through an etcd's own users, and any certificate named `root`. For the others it makes the way back depend on a password from a command that may have died,
+  and it would have to go on before etcd stops, so every call-off would need it too. An open watch stays silent even so.

@@ -27,6 +27,13 @@ var keyNames = map[string]string{
 // checkNoneLeftOut refuses a control plane unless every etcd in its apiservers' flag has been named.
 // Only the operator can give that flag: nothing in etcd tells a resource that is kept elsewhere from an empty one.
 func (m *importer) checkNoneLeftOut(ctx context.Context) error {
+	if err := m.checkFlagIsCovered(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(m.checkApiserversPods(ctx), m.checkNodesHaveLeases(ctx))
+}
+
+func (m *importer) checkFlagIsCovered(ctx context.Context) error {
 	named := slices.Collect(maps.Keys(m.etcds.byPrefix))
 	switch m.options.ServersOverrides {
 	case "none":

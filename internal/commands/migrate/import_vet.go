@@ -11,7 +11,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/etcdwire"
-	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // kubernetesMarks follow the etcd prefix in keys that any running control plane has.
@@ -30,8 +29,8 @@ func (m *importer) newVetter(ctx context.Context) (func(*keyValue) error, error)
 // holds reports whether the etcds have a key that begins so, after the etcd prefix.
 func (m *importer) holds(ctx context.Context, beginning string) (bool, error) {
 	start := m.cluster.EtcdPrefix + beginning
-	n, err := m.etcds.owner([]byte(start)).count(ctx, shardapi.KeyRange{Start: []byte(start), End: etcdwire.PrefixEnd(start)})
-	return n > 0, err
+	key, err := m.etcds.owner([]byte(start)).(*etcd).firstKey(ctx, start, string(etcdwire.PrefixEnd(start)))
+	return key != "", err
 }
 
 // checkPrefix is for etcds that have no control plane under the cluster's etcd prefix.
