@@ -3,7 +3,9 @@ package etcdapi
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -19,11 +21,15 @@ func behindProxy(t *testing.T) *clientv3.Client {
 }
 
 func proxyTo(t *testing.T, cluster *harness.Cluster) *clientv3.Client {
+	return proxyToRouters(t, cluster, cluster.Endpoints("")[:1])
+}
+
+func proxyToRouters(t *testing.T, cluster *harness.Cluster, endpoints []string) *clientv3.Client {
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	proxy := fmt.Sprint("127.0.0.1:", port)
-	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+cluster.Endpoints("")[0], "--listen-addr="+proxy,
+	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+strings.Join(endpoints, ","), "--listen-addr="+proxy,
 		"--advertise-client-url="+proxy, "--data-dir="+t.TempDir())
 	return cluster.Dial(nil, proxy)
 }
@@ -46,27 +52,56 @@ func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
 
 func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
 	t.Parallel()
-	client := behindProxy(t)
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
+	client := proxyToRouters(t, cluster, cluster.Endpoints(""))
+	isRefused := func(err error) bool { return err != nil && strings.Contains(err.Error(), "send it to a router") }
+	// A Compact of the future changes nothing, and shows when every router has met the proxy.
+	for ctx, inARow := within(t), 0; inARow < 30; time.Sleep(time.Millisecond) {
+		_, err := client.Compact(ctx, 1<<60)
+		if inARow++; errors.Is(err, rpctypes.ErrFutureRev) {
+			inARow = 0
+		} else if !isRefused(err) {
+			t.Fatalf("the proxy's Compact is not refused: %v", err)
+		}
+	}
 	current := put(t, client, podKey, "kept")
 	var revision int64
 	for revision <= current {
 		revision = put(t, client, "key", "value")
 	}
-	_, err := client.Compact(within(t), revision)
+	if _, err := client.Compact(within(t), revision); !isRefused(err) {
+		t.Errorf("the proxy's Compact got %v", err)
+	}
+	_, err := cluster.Client("").Compact(within(t), revision) // which would fail if the other had been applied
 	must(t, err)
 	_, err = client.Get(within(t), podKey, clientv3.WithRev(current), clientv3.WithSerializable())
-	if !errors.Is(err, rpctypes.ErrCompacted) {
-		must(t, err)
+	must(t, err)
+	if heard := <-client.Watch(clientv3.WithRequireLeader(within(t)), podKey, clientv3.WithRev(current)); len(heard.Events) != 1 {
+		t.Errorf("a watch that requires a leader got %v", heard.Err())
 	}
-	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
+}
+
+func TestAProxyCompactsAPortOfOneShard(t *testing.T) {
+	t.Parallel()
+	client := proxyTo(t, harness.Start(t, harness.Options{Config: "shards: [default]"}))
+	_, err := client.Compact(within(t), put(t, client, defaultKey, ""))
+	must(t, err)
 }
 
 func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	must(t, putLate(t, cluster, cluster.Endpoints("")[0]))
+	cluster = harness.Start(t, harness.Options{Config: "shards: [default]"})
 	proxy := proxyTo(t, cluster)
 	put(t, proxy, defaultKey, "") // once it listens
-	client, line := dialHeld(t, cluster, proxy.Endpoints()[0])
+	// The cancel may overtake the put.
+	knownbug.MayShow(t, "a read does not settle the write of a caller behind the proxy", putLate(t, cluster, proxy.Endpoints()[0]))
+}
+
+// putLate lets a put arrive after its caller has given up, and a read has missed it. It returns an error if that put is applied.
+func putLate(t *testing.T, cluster *harness.Cluster, endpoint string) error {
+	client, line := dialHeld(t, cluster, endpoint)
 	call, applied := writingCalls["put"](t, client, cluster.Client(""))
 	put(t, client, defaultKey, "")
 	request := line.giveUp(t, call)
@@ -77,5 +112,8 @@ func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
 	if line.pass(request); applied() {
 		late = errors.New("it was applied after a read had missed it")
 	}
-	knownbug.MayShow(t, "a read does not settle the write of a caller behind the proxy", late) // unless the cancel overtakes it
+	if call(within(t)); !applied() {
+		t.Error("the put of a caller that waits was not applied")
+	}
+	return late
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -60,24 +63,26 @@ func TestARefusedWatchThatLooksLikeAProxysGetsItsError(t *testing.T) {
 	if response.Err() == nil {
 		t.Fatal("a watch over shards ended with no error")
 	}
-	var misled error
-	if response.CompactRevision != 0 {
-		misled = response.Err()
+	if response.CompactRevision != 0 || !strings.Contains(response.Err().Error(), "shard") {
+		t.Errorf("a watch over shards got %v", response.Err())
 	}
-	knownbug.Shows(t, "a refused watch with prev_kv and progress_notify is told that it was compacted", misled)
 }
 
 // The race is inside clientv3, so etcd's refusals are tried too. Both refuse a range that is empty.
+// A hang is excused only if the refusal has reached the client.
 func TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
 	for name, endpoint := range map[string]string{"Keyspace": cluster.Endpoints("")[0], "etcd": cluster.StartEtcd(0)} {
 		client := cluster.Dial(nil, endpoint)
+		if !refuseAsAnotherEnds(t, client, time.Hour, harness.Patience) {
+			t.Errorf("with %s, a caller hangs though the other watch goes on", name)
+		}
 		var tries, hung atomic.Int64
 		var running sync.WaitGroup
 		for range 16 {
 			running.Go(func() {
 				for end := time.Now().Add(time.Second); time.Now().Before(end); tries.Add(1) {
-					if !refuseAsAnotherEnds(t.Context(), client) {
+					if !refuseAsAnotherEnds(t, client, rand.N(2*time.Millisecond), 2*time.Second) {
 						hung.Add(1)
 					}
 				}
@@ -92,17 +97,52 @@ func TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError(t *testing.T) {
 	}
 }
 
-// refuseAsAnotherEnds reports whether the refused watch was answered in time. If not, its watcher cannot be closed.
-func refuseAsAnotherEnds(ctx context.Context, client *clientv3.Client) (answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+// refuseAsAnotherEnds reports whether a refusal passed through clientv3 within patience. If not, its watcher cannot be closed.
+func refuseAsAnotherEnds(t *testing.T, client *clientv3.Client, otherLasts, patience time.Duration) (answered bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	defer cancel()
 	other, endOther := context.WithCancel(ctx)
-	watcher := clientv3.NewWatcher(client)
+	var arrived atomic.Bool
+	watcher := clientv3.NewWatchFromWatchClient(tappedWatches{pb.NewWatchClient(client.ActiveConnection()), func(r *pb.WatchResponse) {
+		if r.Created && r.Canceled && !arrived.Swap(true) {
+			time.AfterFunc(patience, cancel)
+		}
+	}}, client)
 	watcher.Watch(other, "/other")
-	time.AfterFunc(rand.N(2*time.Millisecond), endOther)
-	<-watcher.Watch(ctx, "/b", clientv3.WithRange("/a"))
+	defer time.AfterFunc(otherLasts, endOther).Stop()
+	response := <-watcher.Watch(ctx, "/b", clientv3.WithRange("/a"))
+	if !arrived.Load() {
+		t.Errorf("the server sent no refusal, and the watch got %v", response.Err())
+	}
 	if answered = ctx.Err() == nil; answered {
 		go watcher.Close()
+		if err := response.Err(); err == nil || !strings.Contains(err.Error(), "range is empty") {
+			t.Errorf("the watch got %v", err)
+		}
 	}
 	return answered
+}
+
+// tappedWatches show each response before clientv3 has it.
+type tappedWatches struct {
+	pb.WatchClient
+	show func(*pb.WatchResponse)
+}
+
+func (c tappedWatches) Watch(ctx context.Context, options ...grpc.CallOption) (pb.Watch_WatchClient, error) {
+	stream, err := c.WatchClient.Watch(ctx, options...)
+	return tappedStream{stream, c.show}, err
+}
+
+type tappedStream struct {
+	pb.Watch_WatchClient
+	show func(*pb.WatchResponse)
+}
+
+func (s tappedStream) Recv() (*pb.WatchResponse, error) {
+	response, err := s.Watch_WatchClient.Recv()
+	if err == nil {
+		s.show(response)
+	}
+	return response, err
 }

@@ -11,7 +11,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const pod = "/registry/pods/ns/a"
@@ -54,26 +53,36 @@ func TestAWatchOfEtcdsLastChangeIsToldThatItIsGone(t *testing.T) {
 
 func TestAWatcherThatHasSeenEtcdsLastRevisionGoesOn(t *testing.T) {
 	t.Parallel()
-	for _, cause := range []string{"override", "leases"} {
-		t.Run(cause, func(t *testing.T) {
+	for _, c := range []struct{ cause, layout string }{{"override", "whole"}, {"override", "striped"}, {"leases", "whole"}} {
+		t.Run(c.cause+"/"+c.layout, func(t *testing.T) {
 			t.Parallel()
-			cluster := start(t, podLayouts["whole"])
+			cluster := start(t, podLayouts[c.layout])
 			endpoint := cluster.StartEtcd(0)
-			old, from := cluster.Dial(nil, endpoint), []string{endpoint}
-			if cause == "override" {
+			old, ours, from := cluster.Dial(nil, endpoint), cluster.Client(""), []string{endpoint}
+			if c.cause == "override" {
 				from = []string{cluster.StartEtcd(bump), "--override", "/registry/pods/=" + endpoint}
 			}
-			key := map[string]string{"override": pod, "leases": "/services/a"}[cause]
+			key := map[string]string{"override": pod, "leases": "/services/a"}[c.cause]
 			for id := range clientv3.LeaseID(5) {
 				leased(t, old, id+1, 600, fmt.Sprint(key, id))
 			}
 			last := must(old.Get(t.Context(), key))(t).Header.Revision
 			succeed(t, cluster, append([]string{"import", noOverrides, "--cut-over", "--from"}, from...)...)
-			heard := firstHeardOf(t, cluster.Client(""), key, last+1)
-			if len(heard.Events) == 0 && heard.CompactRevision == 0 {
-				t.Fatalf("the watcher heard %+v", heard)
+			heard := firstHeardOf(t, ours, key, last+1)
+			if len(heard.Events) == 0 {
+				t.Fatalf("a watcher that was up to date got the error %v", heard.Err())
 			}
-			knownbug.Shows(t, "after an import, a watcher that is up to date is told that it was compacted", heard.Err())
+			if firstHeardOf(t, ours, key, last).CompactRevision == 0 {
+				t.Error("a watcher that had missed etcd's last change went on")
+			}
+			if c.cause == "override" && firstHeardOf(t, ours, "/registry/pods", last+1).CompactRevision == 0 {
+				t.Error("a watcher of the main etcd's key went on from the other's revision")
+			}
+			port := cluster.Client(map[string]string{"override": "pods"}[c.cause])
+			must(port.Compact(t.Context(), heard.Events[0].Kv.ModRevision+1))(t)
+			if firstHeardOf(t, ours, key, last+1).CompactRevision == 0 {
+				t.Error("a watcher went on past a later compaction")
+			}
 		})
 	}
 }

@@ -34,12 +34,6 @@ func (s *shard) readAdvisories(ctx context.Context) (advisories shardapi.Advisor
 	return state.Advisories, reply.Revision, err
 }
 
-// hasMovedOut reads whether an export has cut over.
-func (s *shard) hasMovedOut(ctx context.Context) (bool, error) {
-	state, err := s.readMoveState(ctx)
-	return state.MovedOut(), err
-}
-
 // readMoveState is linearizable, and needs no stripe.
 func (s *shard) readMoveState(ctx context.Context) (shardapi.MoveState, error) {
 	read := s.client.Read

@@ -22,3 +22,13 @@ The pause widens the time that the goroutine has from one round trip to 100 ms.
 In five runs all 16 callers hung, within 1,143 to 1,877 tries with Keyspace and 880 to 2,112 with etcd. Their goroutines were in the stream's `wg.Wait` and in the send to `closingc`, as above.
 
 **Cost.** 100 ms for each refusal in a row, on a stream that has no watch.
+
+## Ending the stream, tried
+
+We built the table's third row. None of 371 callers hung, against 2 of 833 with etcd in the same run.
+But one refused watch then ends every other on its stream, and three tests of `internal/router/fanout` failed, `TestIDsAndRefusals` among them. That harms every such caller to spare about one in 200 in a race, so it was undone.
+
+**Why no answer is left.** clientv3 gives a caller a reason in two ways: a creation that is refused, and the end of the stream. The second ends the other watches.
+After the first, the hang depends only on which of two goroutines in the client runs first, and the client's cancel sends nothing until that is decided. So the server can neither see the race nor time its answer around it.
+
+The test now excuses a hang only once the refusal has reached the client, and requires the true error from every caller that does not hang. Its control keeps the other watch, and must be answered.

@@ -12,6 +12,8 @@ import (
 type handover struct {
 	Etcds     string  // their name; empty after a cutover by a release that recorded nothing
 	Revisions []int64 // of each, the main one first
+
+	shardapi.Opening // of the shard that has the record
 }
 
 // handover returns the etcds as they are now.

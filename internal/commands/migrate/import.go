@@ -204,18 +204,35 @@ func (m *importer) open(ctx context.Context) error {
 	return m.openAt(ctx, m.copied())
 }
 
-// openAt opens each shard one revision past its etcd's last. A watch may start
-// where its shard opens, and there is no event to give for etcd's last change.
 func (m *importer) openAt(ctx context.Context, cutover handover) error {
-	revisions := map[livecopy.Store]int64{}
-	for _, r := range m.Routes {
-		revisions[r.To] = max(revisions[r.To], cutover.Revisions[slices.Index(m.etcds.all, r.From.(*etcd))]+1)
-	}
-	err := all(m.shards.all, func(s *shard) error {
-		return s.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Outcome: cutover.String(), Body: codec.AppendInt(nil, revisions[s])})
-	})
+	err := all(m.shards.all, func(s *shard) error { return m.openShard(ctx, s, cutover) })
 	if err != nil {
 		return fmt.Errorf("start etcd, which stays fenced, before you repeat the command: %w", err)
 	}
 	return nil
+}
+
+// openShard opens a shard past its etcds' last revisions, and past those that its load took. A watch may start
+// where its shard opens, and there is no event to give for etcd's last change.
+func (m *importer) openShard(ctx context.Context, s *shard, cutover handover) error {
+	move, err := s.MoveState(ctx)
+	if err != nil {
+		return err
+	}
+	reached, err := s.Revision(ctx)
+	if err != nil {
+		return err
+	}
+	cutover.Opening = shardapi.Opening{OpenedAt: reached + 1}
+	for _, r := range m.Routes {
+		if r.To == s {
+			last := cutover.Revisions[slices.Index(m.etcds.all, r.From.(*etcd))]
+			cutover.OpenedAt, cutover.Imported = max(cutover.OpenedAt, last+1), append(cutover.Imported, shardapi.ImportedRange{Keys: r.Keys, Last: last})
+		}
+	}
+	step := shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, cutover.OpenedAt)}
+	if move.Loading && !move.Opening { // or else it opened at an earlier revision, and has that record
+		step.Outcome = cutover.String()
+	}
+	return s.Step(ctx, step)
 }

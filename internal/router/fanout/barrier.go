@@ -106,11 +106,13 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 
 // movedOut asks only once for each compaction. A shard that moves out ends its watches with one.
 func (h *Hub) movedOut(ctx context.Context, compacted int64) (bool, error) {
-	if h.options.MovedOut == nil || h.presentAt.Load() == compacted {
+	if h.options.MoveState == nil || h.presentAt.Load() == compacted {
 		return false, nil
 	}
-	moved, err := h.options.MovedOut(ctx)
+	state, err := h.options.MoveState(ctx)
+	moved := state.MovedOut()
 	if err == nil && !moved {
+		h.opening.Store(new(state.Run.Opening()))
 		h.presentAt.Store(compacted)
 	} else if err == nil {
 		h.mu.Lock()

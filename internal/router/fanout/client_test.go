@@ -63,6 +63,7 @@ func (c *testClient) close() {
 
 func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
+func (c *testClient) MayBeOfProxy() bool       { return true }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
 func (c *testClient) Charge(bytes int) bool { return c.charged.Add(int64(bytes)) < 16<<20 }

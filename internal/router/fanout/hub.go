@@ -50,8 +50,8 @@ type Options struct {
 	Source Source
 	// Header appends a response's header field.
 	Header func(b []byte, revision int64) []byte
-	// MovedOut, unless it is nil, reads whether the keys have gone to another store, so that no watch would hear of them.
-	MovedOut func(context.Context) (bool, error)
+	// MoveState, unless it is nil, reads whether the keys came from another store, or have gone to one, so that no watch would hear of them.
+	MoveState func(context.Context) (shardapi.MoveState, error)
 	// EndStale, unless it is nil, ends the streams that must not be told the revision that has just been read.
 	EndStale func(context.Context) error
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
@@ -86,8 +86,9 @@ type Hub struct {
 
 	notices calendar
 
-	presentAt atomic.Int64 // a compaction revision at which the shard had not moved out
-	skippedTo atomic.Int64 // the last one that the feed has skipped to
+	opening   atomic.Pointer[shardapi.Opening] // as it was read for presentAt
+	presentAt atomic.Int64                     // a compaction revision at which the shard had not moved out
+	skippedTo atomic.Int64                     // the last one that the feed has skipped to
 
 	nextMu      sync.Mutex
 	nextBarrier *barrier // not yet begun

@@ -13,11 +13,14 @@ import (
 
 func TestOnlyAFutureWatchWaitsForALeaderToHearOfACompaction(t *testing.T) {
 	var moved, leaderless atomic.Bool
-	withShard(t, Options{MovedOut: func(context.Context) (bool, error) {
+	withShard(t, Options{MoveState: func(context.Context) (shardapi.MoveState, error) {
 		if leaderless.Load() {
-			return false, errors.New("no leader")
+			return shardapi.MoveState{}, errors.New("no leader")
 		}
-		return moved.Load(), nil
+		if moved.Load() {
+			return shardapi.MoveState{Fences: []shardapi.Fence{{Level: shardapi.NoAccess}}}, nil
+		}
+		return shardapi.MoveState{}, nil
 	}}, func(t *testing.T, s *testShard, c *testClient) {
 		c.watch(prefix("a", 0))
 		c.watch(prefix("a", 1<<62))

@@ -180,9 +180,9 @@ func isOfLaterEpoch(start, revision int64) bool {
 }
 
 // mayBeOfProxy knows the options of every watch by etcd's grpc-proxy. It passes on no end of a watch but a
-// compaction, so its client would wait for ever on one that is refused. kube-apiserver's differ in requiring a leader.
+// compaction, so its client would wait for ever on one that is refused.
 func (s *stream) mayBeOfProxy(create *pb.WatchCreateRequest) bool {
-	return create.PrevKv && create.ProgressNotify && create.WatchId == 0 && !s.conn.RequiresLeader()
+	return create.PrevKv && create.ProgressNotify && create.WatchId == 0 && !s.conn.RequiresLeader() && s.conn.MayBeOfProxy()
 }
 
 // pastEveryWatch heads the end of a proxy's watch. The proxy keeps an ended watch until its last
@@ -206,6 +206,16 @@ func (s *stream) freeID() int64 {
 	return s.nextID - 1
 }
 
+// start returns a creation's first revision. One that had seen all of an imported etcd's changes goes on from where the shard opened.
+func (r *request) start() int64 {
+	asked, opening := r.message.GetCreateRequest().StartRevision, r.hub.opening.Load()
+	if opening != nil && asked < opening.OpenedAt && opening.OpenedAt == r.barrier.compacted &&
+		opening.Unchanged(shardapi.KeyRange{Start: []byte(r.name.start), End: []byte(r.name.end)}, asked) {
+		return opening.OpenedAt
+	}
+	return asked
+}
+
 func (s *stream) newWatcher(r *request) (*watcher, error) {
 	create := r.message.GetCreateRequest()
 	switch {
@@ -216,20 +226,21 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 	case len(s.watchers) >= r.hub.limits.streamWatches:
 		return nil, errStreamIsFull
 	}
+	start := r.start()
 	w := &watcher{
 		id:       create.WatchId,
-		start:    create.StartRevision,
+		start:    start,
 		created:  r.barrier.revision,
 		stream:   s,
 		hub:      r.hub,
-		next:     cmp.Or(create.StartRevision, r.barrier.revision+1),
+		next:     cmp.Or(start, r.barrier.revision+1),
 		noPut:    slices.Contains(create.Filters, pb.WatchCreateRequest_NOPUT),
 		noDelete: slices.Contains(create.Filters, pb.WatchCreateRequest_NODELETE),
 		fragment: create.Fragment,
 		notify:   create.ProgressNotify,
 
 		mayBeOfProxy:       s.mayBeOfProxy(create),
-		startsAtCompaction: create.StartRevision == r.barrier.compacted,
+		startsAtCompaction: start == r.barrier.compacted,
 	}
 	if err := r.hub.add(w, r.name); err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ type Stream interface {
 	Pin(whole []byte)
 	Context() context.Context
 	RequiresLeader() bool
+	// MayBeOfProxy reports whether the call has the headers of etcd's grpc-proxy.
+	MayBeOfProxy() bool
 	// Abort ends the call and its context, unless they have ended.
 	Abort(error)
 }

@@ -31,5 +31,5 @@
 //
 // The formats are those of RFC 9113 and gRPC's PROTOCOL-HTTP2. A request may be
 // gzipped, and a reply never is. Status details and metadata other than etcd's
-// "hasleader" are not supported.
+// "hasleader" and "client-api-version" are not supported.
 package rpc

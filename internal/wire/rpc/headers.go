@@ -22,6 +22,7 @@ type headers struct {
 	httpStatus, code, message       string
 	scheme, authority, length       string
 	isGRPC, requiresLeader          bool
+	byGRPCGo, byClientV3            bool
 	origin                          string // see StepHeader
 	cleansUp                        bool
 	traceParent                     string
@@ -83,6 +84,10 @@ func (h *headers) set(f hpack.HeaderField) {
 		h.traceParent = f.Value
 	case "hasleader":
 		h.requiresLeader = f.Value == "true"
+	case "user-agent":
+		h.byGRPCGo = strings.HasPrefix(f.Value, "grpc-go/")
+	case "client-api-version":
+		h.byClientV3 = true
 	case StepHeader, CleanUpHeader:
 		h.origin, h.cleansUp = f.Value, f.Name == CleanUpHeader
 	default:
