@@ -75,7 +75,8 @@ machines:
 	defer stop()
 	var seen atomic.Int64
 	changes := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
-	next := (<-changes).Header.Revision + 1
+	start := (<-changes).Header.Revision
+	next := start + 1
 	whole := func(kv *mvccpb.KeyValue, key []byte, version int64) bool {
 		return version == 0 && kv == nil || kv.GetVersion() == version && bytes.Equal(kv.Value, fedValue(key, version))
 	}
@@ -90,13 +91,16 @@ machines:
 			}
 		}
 	})
+	var writing sync.RWMutex
 	for i := range keys {
 		running.Go(func() {
 			key := prefix + string(rune('0'+i))
 			for version := int64(0); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				writing.RLock()
 				// The comparison keeps a write whose outcome was unknown from being made twice.
 				_, err := client.Txn(ctx).If(clientv3.Compare(clientv3.Version(key), "=", version)).
 					Then(clientv3.OpPut(key, string(fedValue([]byte(key), version+1)))).Commit()
+				writing.RUnlock()
 				if err == nil {
 					version++
 				}
@@ -107,19 +111,31 @@ machines:
 		goal := seen.Load() + events
 		f.waitUntil("more events", func() bool { return seen.Load() >= goal })
 	}
+	// Writes rest meanwhile, so that both counts are of the same events.
+	count := func(replicas []adminapi.ReplicaStatus) (sent []float64, events int64) {
+		writing.Lock()
+		defer writing.Unlock()
+		f.waitUntil("every event", func() bool {
+			got, err := client.Get(ctx, prefix)
+			return err == nil && got.Header.Revision == start+seen.Load()
+		})
+		return changesSent(t, replicas), seen.Load()
+	}
 
 	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
 		var feeder adminapi.ReplicaStatus
 		f.waitUntil("a follower to send less than half of the events' size", func() bool {
 			replicas := harness.Shard(f.waitReady(), "events").Replicas
-			before, first := changesSent(t, replicas), seen.Load()
+			before, first := count(replicas)
 			deliver(300)
-			events, total, most := seen.Load()-first, 0.0, 0.0
-			for i, sent := range changesSent(t, replicas) {
+			after, last := count(replicas)
+			events, total, most := last-first, 0.0, 0.0
+			for i, sent := range after {
 				if total += sent - before[i]; sent-before[i] > most {
 					feeder, most = replicas[i], sent-before[i]
 				}
 			}
+			t.Logf("%s, a %s, sent %.0f of %.0f bytes for %d events", feeder.ID, feeder.Role, most, total, events)
 			return feeder.Role == "follower" && total < float64(events*fedValueBytes)
 		})
 		pid := harness.Find(f.statusOn(feeder.Machine), feeder.ID).PID
