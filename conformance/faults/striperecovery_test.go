@@ -54,7 +54,7 @@ func TestOrderingGroupIsLostJustAfterAStripesRecovery(t *testing.T) {
 	loseTwo(stripe)
 	s.Pause(order...)
 	command("recover", "--shard", "leases-s0", "--from", stripe[2], "--accept-data-loss")
-	flipStripe(switches.HangApply)
+	flipStripe(switches.Unordered)
 	s.Resume(order...)
 	s.WaitFor("the ordering group to take the stripe back", func(status adminapi.Status) bool {
 		return slices.ContainsFunc(harness.Shard(status, "leases").Order, func(r adminapi.ReplicaStatus) bool { return r.Revision > before+1<<29 })

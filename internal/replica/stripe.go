@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/link"
@@ -174,6 +175,9 @@ type orderReply struct {
 func (s *stripe) learn(l *orderReply, answerer state.Answerer) error {
 	if l.followed != nil {
 		defer close(l.followed)
+	}
+	if faults.Enabled && faults.For(s.RunDir, s.DataDir).On(faults.Unordered) {
+		return nil
 	}
 	store := s.store.Load()
 	if !s.readable.Load() && !store.Stats().Incomplete || store.Progress() == nil {

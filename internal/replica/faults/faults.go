@@ -25,7 +25,7 @@ const (
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
 	HangApply Switch = "hang-apply" // committed entries wait until the switch is off
-
+	Unordered Switch = "unordered"  // a stripe drops the ordering group's answers
 )
 
 // How slow the slow faults are.
