@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-all test-programs test-conformance test-operate test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
+.PHONY: build compare peak test test-all test-programs test-conformance test-operate test-simulations test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -38,7 +38,7 @@ test:
 	cd conformance && $(TEST) ./differential && $(TEST) ./faults -run EverythingIsKilled
 
 # Its parts starve each other if they share cores. .ci/run has them side by side on cores of their own.
-test-all: test-programs test-packages test-kubernetes test-faults test-conformance test-operate
+test-all: test-programs test-simulations test-packages test-kubernetes test-faults test-conformance test-operate
 
 # Builds what the conformance tests run, which they would otherwise do beside each other's clusters.
 test-programs:
@@ -51,8 +51,13 @@ test-conformance:
 test-operate:
 	cd conformance && $(TEST) -race ./operate
 
+# These keep every core busy for minutes, on simulated clocks. Beside them, tests on real clocks starve.
+SIMULATIONS := internal/testkit/simulation internal/cluster/admission internal/cluster/controller
+test-simulations:
+	$(TEST) -race $(SIMULATIONS:%=./%)
+
 test-packages:
-	$(TEST) -race ./...
+	$(TEST) $(or $(IN_TURN),-p 4) -race $$(go list ./... | grep -v $(SIMULATIONS:%=-e '/%$$'))
 
 test-kubernetes:
 	cd conformance/kubernetes && $(TEST) -race ./...
@@ -63,7 +68,9 @@ test-faults:
 # Every fault test that needs no network of its own, those of test-faults too, and then a few on servers that are built with the race detector.
 RACES := $(CURDIR)/bin/test/races
 test-long:
-	cd conformance && $(TEST) ./faults -long -parallel 8 && $(TEST) -race ./faults -run EverythingIsKilled
+	cd conformance && $(TEST) ./faults -long -parallel 8 -skip Relay
+	cd conformance && $(TEST) ./faults -long -parallel 3 -run Relay # each of these clusters needs three cores or more
+	cd conformance && $(TEST) -race ./faults -run EverythingIsKilled
 	rm -rf $(RACES) && go build -race -tags faults -o $(RACES)/keyspace ./cmd/keyspace
 	cd conformance && KEYSPACE_BINARY=$(RACES)/keyspace GORACE=log_path=$(RACES)/found \
 		$(TEST) ./faults ./etcdapi -parallel 4 -run 'EverythingIsKilled|RoutersFail|LockServiceExcludes|LeasesOnTheUnifiedPort'

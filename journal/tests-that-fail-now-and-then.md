@@ -70,5 +70,5 @@ So I suspect the snapshots that a tight disk calls for, at a pace that the disk 
 | `TestTheSimulationCrossesAVersion` | The harness rewrote an edited source file for each test, while this one was compiling it. It now leaves a file that is right already |
 | `TestASocketIsHeldBackOnlyWhileItsPeerLags` | [A race in the pacer](bugs/a-socket-is-left-unwatched-with-a-backlog.md) |
 | `TestClientsKeepTheirLastEndpoint` | A lone put was refused for overload. Not traced |
-| `TestAFeedAcrossMachinesIsSmallAndOutlivesItsReplica` | Its wait for a follower's small feed ran out. Not traced |
+| `TestAFeedAcrossMachinesIsSmallAndOutlivesItsReplica` | [It miscounted](ci-on-a-machine-that-lacks-its-cores.md) |
 | `TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized` | One status had no cluster version, while most of the load's writes timed out. Not traced |
