@@ -38,6 +38,7 @@ type Env struct {
 
 	pools   map[string]*client.Pool
 	tooLate time.Duration // in place of the constant, for tests
+	slack   time.Duration // added to plan.WriteTimeout, for tests
 }
 
 // Pool returns the process's connections to a resource. Resources with the same

@@ -16,7 +16,7 @@ const testWrites = 100
 // play runs one actor for half a second against a store with a quirk.
 func play(t *testing.T, a Actor, q quirk) record.Sample { return playCalls(t, plan.WritesOnly, a, q) }
 
-func playCalls(t *testing.T, calls plan.Calls, a Actor, q quirk) record.Sample {
+func testEnv(t *testing.T, calls plan.Calls) (*store, *Env) {
 	s, address := startStore(t)
 	p := plan.New(1)
 	p.Calls, p.Load = calls, plan.Load{Nodes: 2, PodsPerNode: 200, PodRate: 2 * testWrites}
@@ -25,8 +25,13 @@ func playCalls(t *testing.T, calls plan.Calls, a Actor, q quirk) record.Sample {
 	if p.Endpoints, err = plan.ParseEndpoints([]string{address}, nil); err != nil {
 		t.Fatal(err)
 	}
-	env := &Env{Plan: p, Recorder: new(record.Recorder), tooLate: time.Hour} // however busy the machine, every write is sent
-	defer env.Close()
+	env := &Env{Plan: p, Recorder: new(record.Recorder), tooLate: time.Hour, slack: time.Minute} // however busy the machine, every write is sent and answered
+	t.Cleanup(env.Close)
+	return s, env
+}
+
+func playCalls(t *testing.T, calls plan.Calls, a Actor, q quirk) record.Sample {
+	s, env := testEnv(t, calls)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	if err := a.Prepare(ctx, env); err != nil {
@@ -72,6 +77,15 @@ func TestAnHonestStoreIsNeverBlamed(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestCreatesThatTimeOutAskNoWatch(t *testing.T) {
+	s, env := testEnv(t, plan.Kubernetes138)
+	s.arm(timesOutApplied)
+	env.Plan.PodsPerNode = 1000
+	if err := new(Pods).Prepare(t.Context(), env); err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -171,7 +171,7 @@ func (f *Flood) write(ctx context.Context, buffer []byte, before floodKey, due t
 		w.Lease = f.leases.next(ctx)
 	}
 	sequence, lease := w.Stamp.Sequence, w.Lease
-	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
+	f.pool.Write(&w, plan.WriteTimeout+f.env.slack, func(a client.Answer) {
 		f.answered(sequence, a)
 		if a.Outcome == record.Stored && !a.Succeeded {
 			if key.revision == 0 || a.Found != nil || !f.mayHaveGone(key) {

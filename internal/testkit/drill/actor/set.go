@@ -49,6 +49,7 @@ type Set struct {
 	pool    *client.Pool
 	values  *objects.Maker
 	objects []object
+	timeout time.Duration // of a call
 
 	getsFirst   bool   // a Status begins with a get
 	fromCache   bool   // the calls are plan.Kubernetes138
@@ -77,7 +78,7 @@ func NewSet(ctx context.Context, env *Env, o SetOptions) (*Set, error) {
 		return nil, err
 	}
 	s := &Set{
-		SetOptions: o, audit: newAudit(env, o.Flow), pool: pool,
+		SetOptions: o, audit: newAudit(env, o.Flow), pool: pool, timeout: plan.WriteTimeout + env.slack,
 		values: env.maker(o.Kind), objects: make([]object, o.Size),
 		getsFirst: env.Plan.Calls != plan.WritesOnly, fromCache: env.Plan.Calls == plan.Kubernetes138,
 		resourceKey: []byte(env.Plan.Root + "/" + string(o.Resource)),
@@ -168,7 +169,7 @@ func (s *Set) Play(ctx context.Context, env *Env, schedule Schedule, next func()
 func (s *Set) attempt(c *change) {
 	o := &s.objects[c.object]
 	known := o.revision.Load()
-	w := client.Write{Key: []byte(o.key), Expected: known, Read: !s.fromCache || known == 0}
+	w := client.Write{Key: []byte(o.key), Expected: known, Read: !s.fromCache || known == 0 || o.watch == nil}
 	if known == 0 {
 		c.edit = Update
 	}
@@ -182,7 +183,7 @@ func (s *Set) attempt(c *change) {
 		w.Stamp.Object = o.identity
 	}
 	sequence, expected, read := w.Stamp.Sequence, w.Expected, w.Read
-	s.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
+	s.pool.Write(&w, s.timeout, func(a client.Answer) {
 		if !c.edit.deletes() {
 			s.answered(sequence, a)
 			if a.Outcome == record.Unknown {

@@ -6,7 +6,6 @@ import (
 
 	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/objects"
-	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
@@ -52,7 +51,7 @@ func (s *Set) readCache(c *change, then func()) {
 
 func (s *Set) get(c *change, key []byte, then func(revision int64, found etcdwire.KeyValue)) {
 	known := s.objects[c.object].revision.Load()
-	s.pool.Get(key, 0, plan.WriteTimeout, func(a client.Answer, found etcdwire.KeyValue) {
+	s.pool.Get(key, 0, s.timeout, func(a client.Answer, found etcdwire.KeyValue) {
 		switch {
 		case a.Outcome != record.Stored:
 			c.done(a)
