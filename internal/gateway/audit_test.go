@@ -17,19 +17,23 @@ func TestTheAuditPolicyOfABusyAPIServerIsTested(t *testing.T) {
 		logsEvents     bool
 		othersUnlogged int64 // between two readings of the metrics
 		says           string
+		feigned        int64 // before which the test does not judge
 	}{
-		"a true copy":           {false, 0, "writing directly"},
-		"a stale copy":          {true, 0, "copy the policy"},
-		"a stale copy, unknown": {true, 10_000, "too many other requests"},
+		"a true copy":           {false, 0, "writing directly", 0},
+		"a stale copy":          {true, 0, "copy the policy", 0},
+		"a stale copy, unknown": {true, 10_000, "forwarding", 200},
 	} {
 		t.Run(name, func(t *testing.T) {
 			book, r := new(rulebook), newRig(t)
-			var logged, unlogged atomic.Int64
+			var logged, unlogged, feigned atomic.Int64
 			policy, log := filepath.Join(t.TempDir(), "policy"), must(os.CreateTemp(t.TempDir(), "log"))
 			defer log.Close()
 			r.options.Log = slog.New(slog.NewTextHandler(log, nil))
 			r.start(r.apiserver(func(w http.ResponseWriter, r *http.Request) {
 				if strings.Contains(r.URL.Path, "/events") {
+					if r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/api/") {
+						feigned.Add(1)
+					}
 					map[bool]*atomic.Int64{true: &logged, false: &unlogged}[c.logsEvents].Add(1)
 					w.WriteHeader(http.StatusUnsupportedMediaType)
 				} else if book.serve(w, r); r.URL.Path == "/metrics" {
@@ -40,7 +44,7 @@ func TestTheAuditPolicyOfABusyAPIServerIsTested(t *testing.T) {
 			r.write(policy, []byte(`{"apiVersion": "audit.k8s.io/v1", "kind": "Policy", "rules": [{"level": "Metadata", "verbs": ["list"]}, {"level": "None"}]}`))
 			clears := r.clearing(book, policy)
 			eventually(t, "the log to say: "+c.says, func() bool {
-				return strings.Contains(string(must(os.ReadFile(log.Name()))), c.says) && clears() != c.logsEvents
+				return feigned.Load() >= c.feigned && strings.Contains(string(must(os.ReadFile(log.Name()))), c.says) && clears() != c.logsEvents
 			})
 		})
 	}

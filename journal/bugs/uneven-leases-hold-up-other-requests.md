@@ -15,3 +15,6 @@ Sparing quiet callers altogether would not do, since 60,000 nodes that each ask 
 **Tests.** `TestUnevenLeasesHoldUpNoOtherRequests` and `TestAFloodOfOtherRequestsSoonStopsDelayingLeases`. `TestOtherCallsWaitInTurn` had expected gets to wait that delayed no Lease. Its gets now do delay them.
 
 **Cost.** A flood of gets delays Leases as in 22ef8551 for its first two seconds or so. When the lease shard becomes slow for good, a busy gate holds requests for a few seconds.
+
+Starved cores still close the gate. On four crowded ones, where Leases took about 50 ms at the median with either gateway, the tester's gets took 39 and 74 ms, against 19 ms with 22ef8551.
+The writes that waited for the webhook took 1.3 and 2.6 s, against 1.0 s.
