@@ -84,9 +84,12 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		}
 	}
 	serveHealth(ctx, server)
-	return server, locks.Serve(ctx, locks.Port{Server: server, CheckRange: func(key, end []byte) error {
-		_, err := p.route("lock or election", []etcdwire.Span{{Key: key, End: end}})
-		return err
+	return server, locks.Serve(ctx, locks.Port{Server: server, ShardOf: func(key, end []byte) (string, error) {
+		s, err := p.route("lock or election", []etcdwire.Span{{Key: key, End: end}})
+		if err != nil {
+			return "", err
+		}
+		return s.Name, nil
 	}})
 }
 

@@ -6,6 +6,7 @@
 
 **Fix.** It puts the caller's value. That costs no further call. Of two Campaigns that both win on one lease, the later one's value stands.
 
-**Limit.** A Campaign that was given up can still land after its retry has won, like any write that [no read has settled](../../docs/guarantees.md#how-a-timeout-is-settled).
+**A wrong guess.** We listed as a known issue that a Campaign which was given up could still land after its retry had won. It cannot: a retry wins only after a linearizable read of the line, which [settles](../../docs/guarantees.md#how-a-timeout-is-settled) each write of the earlier call.
+`TestACampaignThatWasGivenUpReplacesNoWinnersValue` holds back the request, or only its cancel, until the retry has won. It passed with no change.
 
 **Test.** `TestACampaignWinsWithItsOwnValue`, which reads the abandoned value without the fix.

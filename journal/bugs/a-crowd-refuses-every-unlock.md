@@ -12,4 +12,7 @@
 
 **Cost.** Not measured against 22ef8551. No limit changed.
 
-**Rerun.** **The case still fails, in another way.** In two runs on a busy machine the quiet client was never refused, and all 300 locks were won. But 3 of its 3 Lock calls passed their deadline of 5 s, and then 2 of 75. The cause is not known, and no test shows it. A guess is that its steps queue behind the crowd's, in the pipe or among the shard's lists.
+**A second cause.** The quiet client was then no longer refused, but 3 of its 3 Lock calls passed their deadline of 5 s. All 33,000 calls took their first steps at once, through that one pipe.
+Now only 8 calls of a connection take their places in one shard's lines at a time, each for at most 2 s. The rest wait, and have written nothing.
+In one run on three cores, 18 of 18 calls then succeeded, the slowest in 1.7 s. Another client had 92 of 2,041 plain calls refused, and none before.
+`TestACrowdWaitsOnlyBehindItself` covers the rule alone, since the outage depends on the speed of the cores. One connection's rate of Lock calls may be lower. We did not measure it.

@@ -8,4 +8,4 @@
 
 **Test.** `TestAListOfManyLeasesIsPricedBeforeItBegins`.
 
-**What remains.** In one run on a busy machine the renewals' p99 was 114 ms, where the tester saw 0.4 to 1.2 s. We have not found what takes the rest.
+**What remains.** In one run on a busy machine the renewals' p99 was 114 ms, where the tester saw 0.4 to 1.2 s. A later run on three shared cores gave 116 ms, and its control, which lists no leases, 102 ms. So those cores cannot tell whether anything is left of it.

@@ -26,6 +26,7 @@ const retryPause = 500 * time.Millisecond
 type call struct {
 	port     Port
 	conn     *grpc.ClientConn
+	arrivals *arrivals
 	stopping context.Context
 	stream   *rpc.Stream
 	request  etcdwire.Message

@@ -23,12 +23,16 @@ const (
 )
 
 // A line is the keys under a name. The oldest holds the lock, or leads.
-type line struct{ key, end []byte }
+type line struct {
+	key, end []byte
+	shard    string
+}
 
-func (c *call) line() (line, error) {
+func (c *call) line() (l line, err error) {
 	name := c.request.Bytes[1]
-	l := line{slices.Concat(name, []byte{'/'}), slices.Concat(name, []byte{'/' + 1})}
-	return l, c.port.CheckRange(l.key, l.end)
+	l = line{key: slices.Concat(name, []byte{'/'}), end: slices.Concat(name, []byte{'/' + 1})}
+	l.shard, err = c.port.ShardOf(l.key, l.end)
+	return l, err
 }
 
 func (l line) first() *pb.RangeRequest {
@@ -69,12 +73,18 @@ func (c *call) takeTurn(value []byte) (*place, error) {
 	if err != nil {
 		return nil, err
 	}
+	arrived, err := c.arrivals.enter(c.stream.Context(), source{c.stream.Peer().ID, l.shard})
+	if err != nil {
+		return nil, err
+	}
+	defer arrived()
+	defer time.AfterFunc(longestTurn, arrived).Stop()
 	p, err := c.join(l, value)
 	if err != nil {
 		return nil, err
 	}
 	c.joined = true
-	err = cmp.Or(c.awaitFirst(l, p), c.stream.Context().Err())
+	err = cmp.Or(c.awaitFirst(l, p, arrived), c.stream.Context().Err())
 	if err != nil && !errors.Is(err, concurrency.ErrSessionExpired) && !c.withdraw(p) {
 		err = rpctypes.ErrGRPCTimeout // a refusal would say that nothing was written
 	}
@@ -100,7 +110,8 @@ func (c *call) join(l line, value []byte) (*place, error) {
 	return p, nil
 }
 
-func (c *call) awaitFirst(l line, p *place) error {
+// awaitFirst calls arrived before it waits for another client.
+func (c *call) awaitFirst(l line, p *place, arrived func()) error {
 	for {
 		found, err := c.look(l.upTo(p))
 		if err != nil {
@@ -116,6 +127,7 @@ func (c *call) awaitFirst(l line, p *place) error {
 			return c.writeAgain(p)
 		}
 		p.mayWithdraw = true
+		arrived()
 		err = c.follow(found.Kvs[own+1].Key, nil, found.Header.Revision, func(_ *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
 			return change.Type != mvccpb.Event_DELETE, nil
 		})

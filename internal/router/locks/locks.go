@@ -37,8 +37,8 @@ var errNoLeaderKey = errors.New(`"leader" field must be provided`)
 // A Port is where the services run.
 type Port struct {
 	Server *rpc.Server
-	// CheckRange refuses keys that are not all in one of the port's shards.
-	CheckRange func(key, end []byte) error
+	// ShardOf refuses keys that are not all in one of the port's shards.
+	ShardOf func(key, end []byte) (string, error)
 }
 
 // Serve registers the two services. Calls that wait for other clients end with stopping, and the rest may finish.
@@ -50,6 +50,7 @@ func Serve(stopping context.Context, port Port) error {
 	if err != nil {
 		return err
 	}
+	arriving := &arrivals{doors: map[source]*door{}}
 	for method, serve := range map[string]func(*call) error{
 		"/v3lockpb.Lock/Lock":             (*call).lock,
 		"/v3lockpb.Lock/Unlock":           (*call).unlock,
@@ -67,7 +68,7 @@ func Serve(stopping context.Context, port Port) error {
 			if !stream.Charge(callBytes + requestCopies*len(body)) {
 				return rpctypes.ErrGRPCRequestTooManyRequests
 			}
-			c := &call{port: port, conn: conn, stopping: stopping, stream: stream}
+			c := &call{port: port, conn: conn, arrivals: arriving, stopping: stopping, stream: stream}
 			if c.request, err = etcdwire.ParseMessage(body); err != nil {
 				return err
 			}
