@@ -8,12 +8,33 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
 )
 
-func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) { //nolint:gocognit // a list of plain checks
+const (
+	guardedShards   = "{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}"
+	aliceMayOnlyAdd = "tls: {dir: certs}\nadmission: {rules: [{identity: alice, verbs: [delete], deny: true}]}\n"
+)
+
+func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 	t.Parallel()
-	g := foundGateOf(t, "{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}",
-		"tls: {dir: certs}\nadmission: {rules: [{identity: alice, verbs: [delete], deny: true}]}\n")
+	expectGuardedPuts(t, foundGateOf(t, guardedShards, aliceMayOnlyAdd))
+}
+
+func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
+	t.Parallel()
+	cluster := harness.New(t, harness.Options{Config: small})
+	this := cluster.Executable
+	cluster.Executable = harness.Release(t, harness.RollingRelease)
+	g := foundGateIn(t, cluster, guardedShards, aliceMayOnlyAdd)
+	g.stop("a")
+	cluster.Executable = this
+	g.open()
+	expectGuardedPuts(t, g)
+}
+
+func expectGuardedPuts(t *testing.T, g gate) {
 	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
 	chosen, err := clientv3.RetryLeaseClient(alice).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: 7, TTL: 600}) // which other shards get by a loan
 	check(t, err)
@@ -28,38 +49,46 @@ func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) { //nolint:goco
 	}
 	for _, id := range []clientv3.LeaseID{clientv3.LeaseID(chosen.ID), drawn.ID} {
 		for _, prefix := range []string{"/ledger/", "/registry/events/shop/"} {
-			kept, own, leased := fmt.Sprint(prefix, "kept", id), fmt.Sprint(prefix, "own", id), clientv3.WithLease(id)
-			put(t, owner, kept, "paid")
-			move := clientv3.OpPut(kept, "", leased, clientv3.WithIgnoreValue())
-			moves := []clientv3.Op{move, clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}
-			if prefix == "/ledger/" { // a Txn stays within one stripe
-				moves = append(moves, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(own, "", leased), move, clientv3.OpPut(own+"2", "", leased)}, nil),
-					clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet(kept), clientv3.OpPut(own, ""), clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}, nil))
-			}
-			for _, op := range moves {
-				if _, err := alice.Do(patient(t), op); !errors.Is(err, rpctypes.ErrPermissionDenied) {
-					t.Errorf("moving %s to a lease gave %v", kept, err)
-				}
-			}
-			if taken, err := alice.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(kept), "=", 0)).Then(move).Commit(); err != nil || taken.Succeeded {
-				t.Errorf("creating %s, which exists, gave %v, %v", kept, taken, err)
-			}
-			if kv := list(t, owner, kept).Kvs[0]; kv.Lease != 0 || kv.Version != 1 {
-				t.Errorf("the key is now %v", kv)
-			}
-
-			for _, isNew := range []bool{true, false} {
-				created, err := alice.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(own), "=", 0)).
-					Then(clientv3.OpPut(own, "first", leased)).Else(clientv3.OpGet(own)).Commit()
-				if check(t, err); created.Succeeded != isNew || !isNew && created.Responses[0].GetResponseRange().Count != 1 {
-					t.Errorf("creating %s gave %v", own, created)
-				}
-			}
-			again, err := alice.Put(patient(t), own, "second", leased, clientv3.WithPrevKV())
-			check(t, err)
-			if kv := list(t, owner, own).Kvs[0]; string(again.PrevKv.Value) != "first" || kv.ModRevision != again.Header.Revision || kv.Lease != int64(id) {
-				t.Errorf("a put on the key's own lease gave %v, and left %v", again, kv)
-			}
+			expectNoMove(t, alice, owner, prefix, id)
+			expectOwnKeyPut(t, alice, owner, prefix, id)
 		}
+	}
+}
+
+func expectNoMove(t *testing.T, alice, owner *clientv3.Client, prefix string, id clientv3.LeaseID) {
+	kept, own, leased := fmt.Sprint(prefix, "kept", id), fmt.Sprint(prefix, "own", id), clientv3.WithLease(id)
+	put(t, owner, kept, "paid")
+	move := clientv3.OpPut(kept, "", leased, clientv3.WithIgnoreValue())
+	moves := []clientv3.Op{move, clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}
+	if prefix == "/ledger/" { // a Txn stays within one stripe
+		moves = append(moves, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(own, "", leased), move, clientv3.OpPut(own+"2", "", leased)}, nil),
+			clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet(kept), clientv3.OpPut(own, ""), clientv3.OpTxn(nil, []clientv3.Op{move}, nil)}, nil))
+	}
+	for _, op := range moves {
+		if _, err := alice.Do(patient(t), op); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("moving %s to a lease gave %v", kept, err)
+		}
+	}
+	if taken, err := alice.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(kept), "=", 0)).Then(move).Commit(); err != nil || taken.Succeeded {
+		t.Errorf("creating %s, which exists, gave %v, %v", kept, taken, err)
+	}
+	if kv := list(t, owner, kept).Kvs[0]; kv.Lease != 0 || kv.Version != 1 {
+		t.Errorf("the key is now %v", kv)
+	}
+}
+
+func expectOwnKeyPut(t *testing.T, alice, owner *clientv3.Client, prefix string, id clientv3.LeaseID) {
+	own, leased := fmt.Sprint(prefix, "own", id), clientv3.WithLease(id)
+	for _, isNew := range []bool{true, false} {
+		created, err := alice.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(own), "=", 0)).
+			Then(clientv3.OpPut(own, "first", leased)).Else(clientv3.OpGet(own)).Commit()
+		if check(t, err); created.Succeeded != isNew || !isNew && created.Responses[0].GetResponseRange().Count != 1 {
+			t.Errorf("creating %s gave %v", own, created)
+		}
+	}
+	again, err := alice.Put(patient(t), own, "second", leased, clientv3.WithPrevKV())
+	check(t, err)
+	if kv := list(t, owner, own).Kvs[0]; string(again.PrevKv.Value) != "first" || kv.ModRevision != again.Header.Revision || kv.Lease != int64(id) {
+		t.Errorf("a put on the key's own lease gave %v, and left %v", again, kv)
 	}
 }

@@ -34,7 +34,11 @@ type gate struct {
 func foundGate(t *testing.T, settings string) gate { return foundGateOf(t, "default", settings) }
 
 func foundGateOf(t *testing.T, shards, settings string) gate {
-	f := &fleet{harness.New(t, harness.Options{Config: small}), t, map[string]*harness.Process{}}
+	return foundGateIn(t, harness.New(t, harness.Options{Config: small}), shards, settings)
+}
+
+func foundGateIn(t *testing.T, cluster *harness.Cluster, shards, settings string) gate {
+	f := &fleet{cluster, t, map[string]*harness.Process{}}
 	folder := filepath.Dir(f.ConfigFile)
 	g := gate{f, filepath.Join(folder, "own.yaml"), filepath.Join(folder, "certs")}
 	write(t, f.ConfigFile, fmt.Sprintf("port: %d\nshards: [%s]\nwatch_progress_interval: 4s\n%smachines:\n%s", f.Port, shards, settings, machine("a")))
