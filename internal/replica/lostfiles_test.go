@@ -119,23 +119,38 @@ func TestLostFilesAreReplacedWhileALeanSnapshotWaits(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)
 	s.mustPut("key", "value")
-	body, _ := proto.Marshal(&etcdserverpb.CompactionRequest{Revision: s.get("key").GetHeader().GetRevision()})
-	s.await("a compaction", func() bool {
-		s.client.Do(t.Context(), shardapi.OpCompact, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
-		return s.statusOf(s.leader()).CompactRevision > 0
-	})
-	for range 10 {
-		s.mustPut("key", "value")
-	}
 	r := s.replicas()[0]
-	s.await("a snapshot to begin", func() bool {
-		s.churn()
-		time.Sleep(100 * time.Millisecond)                                                                                   // to spare the disk
+	saving := func() bool {
 		return slices.ContainsFunc(s.files(r, "*.tmp"), func(name string) bool { return !strings.HasSuffix(name, "0.tmp") }) // which would be a segment
-	})
+	}
+	var compactedAt time.Time
+	for mib := 0; !saving(); mib++ {
+		if mib == 200 {
+			t.Fatal("no snapshot has begun")
+		}
+		if time.Since(compactedAt) > 20*time.Second { // no snapshot is lean once the history is old
+			s.beginHistoryAgain()
+			compactedAt = time.Now()
+		}
+		s.churn()
+		time.Sleep(100 * time.Millisecond) // to spare the disk
+	}
 	s.removeFiles(r, "*.log")
 	s.await("whole files", func() bool { return s.opensWhole(r) })
 	if _, waited := s.said.Load(r.ID + ": a snapshot will need its history"); waited {
 		t.Error("it first waited for the compaction")
+	}
+}
+
+// beginHistoryAgain compacts all history, and makes a little more.
+func (s *testShard) beginHistoryAgain() {
+	revision := s.statusOf(s.leader()).Revision
+	body, _ := proto.Marshal(&etcdserverpb.CompactionRequest{Revision: revision})
+	s.await("a compaction", func() bool {
+		s.client.Do(s.t.Context(), shardapi.OpCompact, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
+		return s.statusOf(s.leader()).CompactRevision >= revision
+	})
+	for range 10 {
+		s.mustPut("key", "value")
 	}
 }

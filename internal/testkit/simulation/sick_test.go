@@ -138,3 +138,27 @@ func TestLeadershipGoesWhereEveryRouterReaches(t *testing.T) {
 		}
 	})
 }
+
+// On starved machines the load itself silences whichever replica leads, and each handover has routers send that load again.
+func TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader(t *testing.T) {
+	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
+		handoversIn := func(span time.Duration) uint64 {
+			term := w.highestTerm()
+			for end := w.now + span; w.now < end; w.runFor(100 * time.Millisecond) {
+				for _, m := range w.machines {
+					if leader := w.leader(); leader != nil && m != leader {
+						m.receive(func(p *process) { p.node.Unreached(1 << leader.id) })
+					}
+				}
+			}
+			return w.highestTerm() - term
+		}
+		handoversIn(10 * time.Second)
+		if n := handoversIn(15 * time.Second); n > 4 {
+			t.Errorf("seed %d: %d handovers in 15 s", seed, n)
+		}
+		if w.runFor(7 * time.Second); handoversIn(200*time.Millisecond) != 1 {
+			t.Errorf("seed %d: after a calm, a leader that is cut off stays", seed)
+		}
+	})
+}
