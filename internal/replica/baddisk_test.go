@@ -31,6 +31,7 @@ type diskFaults struct {
 	full        atomic.Bool // no segment may grow by more than a sector, until one is removed
 	noWrites    atomic.Bool // no segment may grow at all
 	unreadable  atomic.Pointer[string]
+	replaced    atomic.Bool // a copy takes each segment's place as that is scrubbed
 }
 
 type badDisk struct {
@@ -88,6 +89,13 @@ func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, &fs.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
 	}
 	return f.File.ReadAt(b, offset)
+}
+
+func (f badFile) Uncache(size int64) {
+	if f.replaced.Load() && strings.HasSuffix(f.path, ".log") {
+		_ = replaceByCopy(f.path) // it may have been truncated away
+	}
+	f.File.Uncache(size)
 }
 
 func (s *testShard) disk(r *topology.Replica) *diskFaults {

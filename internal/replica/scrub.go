@@ -50,7 +50,11 @@ func (p *process) scrubNow(ctx context.Context) error {
 }
 
 // scrubLast reads the newest of the files, for as long as a core that is closing can wait.
+// No write may follow, since it could go to a file that has been replaced.
 func (o *opening) scrubLast() error {
+	if err := o.log.StoreCommit(); err != nil {
+		o.Log.Warn("could not store the commit index", "error", err)
+	}
 	deadline := o.now() + lastScrubWithin
 	return o.log.VerifyFiles(func(int) bool { return o.now() < deadline })
 }

@@ -91,6 +91,26 @@ func TestACleanStopMendsDamageToEveryReplicasFiles(t *testing.T) {
 	}
 }
 
+func TestACleanStopWritesNothingAfterItHasReadTheFiles(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	for _, r := range s.replicas() {
+		s.disk(r).replaced.Store(true)
+		s.stop(r)
+		s.disk(r).replaced.Store(false)
+	}
+	for _, r := range s.replicas() {
+		s.start(r)
+		s.await("its log to open", func() bool { return !s.statusOf(r).LogClosed })
+		if _, lost := s.said.Load(r.ID + ": the log is an old copy, or has lost its end"); lost {
+			t.Fatalf("%s has lost its last write", r.ID)
+		}
+	}
+	s.awaitReady(s.replicas()...)
+	s.wantValue("value")
+}
+
 func TestAReplicaThatIsAskedReadsItsFiles(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)

@@ -191,15 +191,22 @@ func (l *Log) bytesThroughLocked(index uint64) int64 {
 	}
 }
 
-// Close stores the commit index if it has moved, and unlocks the directory.
-// Every other call that changes the log must have returned.
-func (l *Log) Close() error {
+// StoreCommit stores the commit index if it has moved, unless the log has failed.
+func (l *Log) StoreCommit() error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
-	var err error
 	if l.Err() == nil && l.view.commit > l.tail.commit {
-		err = l.write(change{manifest: l.view.manifest})
+		return l.write(change{manifest: l.view.manifest})
 	}
+	return nil
+}
+
+// Close calls StoreCommit, and unlocks the directory.
+// Every other call that changes the log must have returned.
+func (l *Log) Close() error {
+	err := l.StoreCommit()
+	l.tail.Lock()
+	defer l.tail.Unlock()
 	l.fail(ErrClosed)
 	return errors.Join(err, l.release())
 }
