@@ -14,7 +14,8 @@
 **Cause.** A leader that is silent towards a router for 350 ms, while its followers answer, hands over. On starved machines the load itself does that to any leader, and each handover has the router send its writes again.
 Handovers for sickness have a cooldown that doubles. These had none.
 
-**Fix.** A replica that routers drive out within 2 s of the time at which they first may, and that soon leads again, stays for 1.6 s, and the next time for 6.4 s. A stranded one still goes at once.
+**Fix.** A replica that routers drive out within 2 s of the time at which they first may, and that soon leads again, stays twice as long, from 0.4 s up to 6.4 s. A stranded one still goes at once.
+A first version grew fourfold, which would have slowed the third of three real cuts in a row.
 
 **Test.** `TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader` counted 35 and 38 handovers in 15 s without the fix. It allows 4.
 

@@ -28,6 +28,7 @@ const (
 
 	settleTicks     = unreachedTicks + 2*heartbeatTicks // a new leader's news of routers may be from before it started
 	mostSettleTicks = 16 * settleTicks
+	shortReignTicks = 2 * cooldownTicks // beyond that time
 )
 
 type policy struct {
@@ -108,9 +109,9 @@ func (p *policy) handOverForRouters(to uint64) {
 	if !p.handOver(to, "routers cannot reach it, or it cannot reach its ordering group") {
 		return
 	}
-	if p.settleUntil = 0; p.now-p.electedAt <= settle+2*cooldownTicks {
-		p.settle = min(4*settle, mostSettleTicks)
-		p.settleUntil = p.now + len(p.members.voters)*p.settle // by when a circle would be back here
+	if p.settleUntil = 0; p.now-p.electedAt <= settle+shortReignTicks {
+		p.settle = min(2*settle, mostSettleTicks)
+		p.settleUntil = p.now + len(p.members.voters)*(p.settle+shortReignTicks) // by when a circle would be back here
 	}
 }
 

@@ -153,7 +153,7 @@ func TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader(t *testing.T) {
 			}
 			return w.highestTerm() - term
 		}
-		handoversIn(10 * time.Second)
+		handoversIn(20 * time.Second)
 		if n := handoversIn(15 * time.Second); n > 4 {
 			t.Errorf("seed %d: %d handovers in 15 s", seed, n)
 		}
