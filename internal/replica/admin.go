@@ -84,6 +84,8 @@ type Status struct {
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
 	Applied   uint64 `json:"applied"`
+	// FirstIndex is that of the oldest entry that it could send a peer.
+	FirstIndex uint64 `json:"first_index,omitempty"`
 
 	Revision    int64 `json:"revision"`
 	Keys        int64 `json:"keys"`
@@ -202,6 +204,7 @@ func (p *process) status() Status {
 	s.CompactRevision, s.SnapshotBytes, s.Archived = stats.CompactRevision, c.log.Sizes().Snapshot, p.metrics.archived.Load()
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	s.Origin, s.Replaying = c.log.Standing().Origin, !c.hasReplayed(node.Applied.Index)
+	s.FirstIndex, _ = c.log.FirstIndex() // which has no error
 	s.Unstriped = c.self.Shard.Whole == nil && stats.Edition.Stripes == 0
 	if gap := c.log.Gap(); gap.After != 0 {
 		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true

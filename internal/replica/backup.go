@@ -79,7 +79,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	snapshot, err := c.saver.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
+	snapshot, err := c.saver.takeComplete(ctx)
 	if err != nil {
 		return errors.New("this replica is applying nothing")
 	}

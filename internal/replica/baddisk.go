@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -39,7 +40,7 @@ func (l unwritableLog) Standing() wal.Standing {
 	return s
 }
 
-// awaitRoom answers the peers' questions, and frees what it can, until the disk has room, a file is lost or ctx ends.
+// awaitRoom answers the peers' questions, and frees what it can, until the disk has room, the leader's snapshot would make some, a file is lost or ctx ends.
 func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	c, err := newCore(p, log, false)
 	if err != nil {
@@ -49,7 +50,7 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	p.unwritable.Store(c)
 	defer p.unwritable.Store(nil)
 	defer func() { c.saver.closeState(ctx, c.endedAt) }()
-	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.saver.shrinkLoop, c.sweeper.finishLoop, func() {
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.saver.shrinkLoop, c.sweeper.finishLoop, c.awaitSmallerSnapshot, func() {
 		for c.await(time.After(reopenEvery)) {
 			if damage := log.CheckFiles(); damage != nil {
 				c.fail(damage)
@@ -60,15 +61,38 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	})
 }
 
+// errSnapshotOffered asks for the log to be opened for writes, though the disk is full.
+var errSnapshotOffered = errors.New("no space is left, and the leader's snapshot would free some")
+
+// awaitSmallerSnapshot closes the core once the leader would answer its return with a snapshot that fits, and is much smaller than its files.
+// Its own state may hold keys and history that the shard has since let go.
+func (o *opening) awaitSmallerSnapshot() {
+	for o.await(time.After(snapshotRetryAfter)) {
+		last, _ := o.log.LastIndex()       // which has no error
+		free, _ := o.files.Free(o.DataDir) // on an error, assume that nothing is free
+		for _, r := range o.group().Replicas {
+			if s, ok := o.statusOfPeer(o.ctx, r); ok && s.Role == RoleLeader && s.FirstIndex > last+1 &&
+				s.SnapshotBytes <= disk.SnapshotRoom(free, o.diskReserve.saved) && o.log.Sizes().Total > worthShrinking(s.SnapshotBytes) {
+				o.fail(errSnapshotOffered)
+			}
+		}
+	}
+}
+
+func (p *process) statusOfPeer(ctx context.Context, r *topology.Replica) (s Status, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	ok = r.RaftID != p.self.RaftID && p.ask(ctx, r, http.MethodGet, "/status", &s) == nil && s.ID == r.ID
+	return s, ok
+}
+
 // othersHoldAll reports whether a majority without this replica, whose log is closed, holds all the data.
 // That is so if the shard has a leader that commits, or if the logs of a majority are intact, since each write reached one of them.
 func (p *process) othersHoldAll(ctx context.Context) bool {
 	replicas, intact := p.group().Replicas, map[uint64]int{} // by history
 	return slices.ContainsFunc(replicas, func(r *topology.Replica) bool {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		var s Status
-		if r.RaftID == p.self.RaftID || p.ask(ctx, r, http.MethodGet, "/status", &s) != nil || s.ID != r.ID {
+		s, ok := p.statusOfPeer(ctx, r)
+		if !ok {
 			return false
 		}
 		if s.Intact && slices.Equal(s.Voters, members(r.Shard)) { // while the members change, a write may have reached fewer

@@ -2,11 +2,13 @@ package replica_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -151,6 +153,21 @@ func TestOneDiskThatCannotSaveASnapshotHoldsBackNoWriter(t *testing.T) {
 	}
 }
 
+func TestBusyWritersDoNotFillADiskThatTheQuorumNeeds(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	short, gone := s.replicas()[0], s.replicas()[1]
+	s.stop(gone)
+	s.disk(short).free.Store(130 << 20) // 2 MiB more than its log must leave
+	s.await("the shard to be called full", func() bool { return s.statusOf(s.leader()).Access.Full })
+	value := make([]byte, 256<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	s.await("a refusal", func() bool { return s.put("/registry/things/busy/a", value).Code == shardapi.NoSpace })
+	s.mustPut("/registry/things/quiet/a", "v")
+	s.start(gone)
+	s.mustPut("/registry/things/busy/a", string(value))
+}
+
 func TestAFullDiskKeepsNoShardDownAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)
@@ -196,6 +213,44 @@ func TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot(t *testing.T) {
 	}
 	s.disk(r).full.Store(true)
 	s.stop(r)
+	s.disk(r).noSnapshots.Store(false)
+	s.start(r)
+	s.awaitReady(r)
+	s.wantValue("value")
+}
+
+func TestAReplicaOnAFullDiskTakesItsLeadersSmallerSnapshot(t *testing.T) {
+	t.Parallel()
+	const keys = 10
+	s := startShard(t, roomy)
+	s.serveAdmins()
+	r, value, random := s.replicas()[2], make([]byte, 1<<20), rand.NewChaCha8([32]byte{})
+	s.disk(r).noSnapshots.Store(true) // so that it has no segment to remove
+	for i := range keys {
+		_, _ = random.Read(value)
+		s.mustPut(fmt.Sprint(i), string(value))
+	}
+	s.await("it to have the keys", func() bool { return s.statusOf(r).Keys == keys })
+	s.stop(r)
+	for i := range keys {
+		s.mustPut(fmt.Sprint(i), "small")
+	}
+	missed := s.statusOf(s.leader()).Applied
+	s.beginHistoryAgain()
+	s.await("the history to go", func() bool { return s.statusOf(s.leader()).Bytes < 1<<20 })
+	keepsTheOld := func(peer *topology.Replica) bool {
+		status := s.statusOf(peer)
+		return status.FirstIndex <= missed || status.SnapshotBytes > 1<<20
+	}
+	for mib := 0; slices.ContainsFunc(s.replicas()[:2], keepsTheOld); mib++ {
+		if mib == 100 {
+			t.Fatal("a peer keeps its log")
+		}
+		s.churn()
+		time.Sleep(time.Second) // since recent log is kept
+	}
+	s.disk(r).free.Store(keys << 20 / 2)
+	s.disk(r).full.Store(true)
 	s.disk(r).noSnapshots.Store(false)
 	s.start(r)
 	s.awaitReady(r)

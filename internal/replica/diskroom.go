@@ -1,11 +1,7 @@
 package replica
 
 import (
-	"cmp"
-	"maps"
 	"math"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +30,7 @@ type diskReserve struct {
 	quiet int64 // how far below the floor quiet writers may take this replica
 	mates int64 // the replicas of its shard that share the disk, itself included
 	saved int64 // the free space that a snapshot must leave
+	least int64 // with less than this free, its log takes no writes
 
 	keepsHistory bool // as far as it can, when the disk is tight
 }
@@ -57,8 +54,16 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	if policy.Protected {
 		return r, files, err
 	}
-	r.saved = reserved / 2
-	return r, disk.Leaving(files, dir, reserved/4, r.saved), err
+	r.least, r.saved = reserved/4, reserved/2
+	return r, disk.Leaving(files, dir, r.least, r.saved), err
+}
+
+// loan returns how far the floor can be lowered before quiet writers would put the replica out of service.
+func (r diskReserve) loan() int64 { return (r.floor-r.least)/r.mates - r.quiet }
+
+// allowsSnapshot reports whether a replica could go on, and save a snapshot of so many bytes.
+func (r diskReserve) allowsSnapshot(bytes, free int64) bool {
+	return free >= r.least && bytes <= disk.SnapshotRoom(free, r.saved)
 }
 
 // A diskRoom is the space that a replica has left on its disk, in bytes.
@@ -75,6 +80,12 @@ type diskRoom struct {
 // only a quarter of the rest, since measurements of the disks arrive late.
 func (r diskRoom) forWriters(reserve diskReserve) quota.Room {
 	return quota.Room{Open: (r.open - r.snapshot) / 4, Quiet: r.open + reserve.quiet}
+}
+
+// besideGap keeps as much room for filling a gap as the entries after it take, since those are written again each time that it is used up.
+func (r diskRoom) besideGap(afterGap int64) diskRoom {
+	r.open, r.freeable = r.open-afterGap, r.freeable+afterGap
+	return r
 }
 
 var ampleDisk = diskRoom{open: math.MaxInt64 / 2}
@@ -118,7 +129,7 @@ func (g *diskGauge) measure() (room diskRoom, keptBytes int64) {
 	free, _ := g.files.Free(g.DataDir) // on an error, assume that nothing is free
 	room, keptBytes = roomWith((free-g.diskReserve.floor)/g.diskReserve.mates, stats, sizes, g.diskReserve.keepsHistory)
 	keyBytes := min(stats.Used(), keptBytes)
-	room.stuck = !g.saving.Load() && (free-g.diskReserve.saved < keyBytes || g.now()-time.Duration(g.hopefulAt.Load()) > freeWithin)
+	room.stuck = !g.saving.Load() && (!g.diskReserve.allowsSnapshot(keyBytes, free) || g.now()-time.Duration(g.hopefulAt.Load()) > freeWithin)
 	return room, keptBytes
 }
 
@@ -142,7 +153,7 @@ func roomWith(free int64, stats state.Stats, sizes wal.Sizes, keepsHistory bool)
 // refresh measures the room, and remembers what that says of the disk.
 func (g *diskGauge) refresh() diskRoom {
 	room, kept := g.measure()
-	most := max(g.log.Sizes().Total+room.open-room.snapshot, worthShrinking(kept)+spareLogBytes)
+	most := max(g.log.Sizes().Total+room.open-room.snapshot, g.gapWorthShrinking(kept)+spareLogBytes)
 	if room.stuck {
 		most = math.MaxInt64
 	}
@@ -167,81 +178,4 @@ func (g *diskGauge) freeBy(save func() error) error {
 		g.hopefulAt.Store(int64(g.now()))
 	}
 	return err
-}
-
-// shareDiskRoom tells the other replicas if this one's disk is short of room, and reports whether any replica's is.
-// An unhealthy replica says nothing, unless it only has a gap: it cannot free space, and must not hold the others back.
-func (c *core) shareDiskRoom() (short bool) {
-	room := c.gauge.refresh()
-	c.mu.Lock()
-	if (c.role.healthy || c.hasGap()) && !room.ample() {
-		c.account.disks.note(c.self.RaftID, room, c.now())
-		for _, p := range c.peers {
-			if p.conn != nil {
-				p.conn.Send(frameDiskRoom, room.append)
-			}
-		}
-	}
-	c.mu.Unlock()
-	return c.account.disks.judge(c.now(), len(c.group().Wanted)) || !room.ample()
-}
-
-func (c *core) hearDiskRoom(from uint64, payload []byte) {
-	r := codec.NewReader(payload)
-	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int(), history: r.Int(), stuck: r.Bool()}); r.Err() == nil {
-		c.account.disks.note(from, room, c.now())
-	}
-}
-
-// disks is what a replica has lately heard of its shard's disks that are not ample.
-type disks struct {
-	verdict atomic.Pointer[diskRoom] // nil if it is ample
-	// needed is the fullest disk once a minority is left out, or nil if that is ample.
-	needed atomic.Pointer[diskRoom]
-
-	mu    sync.Mutex
-	rooms map[uint64]heardRoom
-}
-
-type heardRoom struct {
-	diskRoom
-	at time.Duration
-}
-
-func (d *disks) shard() diskRoom { return *cmp.Or(d.verdict.Load(), &ampleDisk) }
-
-// forWriters returns the shard's room. A minority of disks may hold back busy writers while it frees space, but never quiet ones.
-func (d *disks) forWriters(reserve diskReserve) quota.Room {
-	return quota.Room{Open: d.shard().forWriters(reserve).Open, Quiet: cmp.Or(d.needed.Load(), &ampleDisk).forWriters(reserve).Quiet}
-}
-
-func (d *disks) note(from uint64, room diskRoom, now time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.rooms == nil {
-		d.rooms = map[uint64]heardRoom{}
-	}
-	d.rooms[from] = heardRoom{room, now}
-}
-
-// judge takes the disk with the least room as the shard's limit. It ignores a minority of disks that are
-// full with nothing that they can free: those replicas drop out, and the shard carries on.
-func (d *disks) judge(now time.Duration, replicas int) (short bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	maps.DeleteFunc(d.rooms, func(_ uint64, r heardRoom) bool { return now-r.at > diskRoomLife })
-	rooms := slices.SortedFunc(maps.Values(d.rooms), func(a, b heardRoom) int { return cmp.Compare(a.open, b.open) })
-	var needed *diskRoom
-	if len(rooms) > replicas/2 {
-		needed = &rooms[replicas/2].diskRoom
-	}
-	d.needed.Store(needed)
-	for i, r := range rooms {
-		if !r.full() || i >= replicas/2 {
-			d.verdict.Store(&r.diskRoom)
-			return true
-		}
-	}
-	d.verdict.Store(nil)
-	return len(rooms) > 0
 }

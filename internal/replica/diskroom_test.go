@@ -22,11 +22,29 @@ func TestTheFullestDiskDecidesUnlessItIsAHopelessMinority(t *testing.T) {
 		for i, room := range c.heard {
 			d.note(uint64(i), room, 0)
 		}
-		if d.judge(time.Second, 3); d.shard() != c.want {
+		if d.judge(time.Second, 3, nil, 0); d.shard() != c.want {
 			t.Errorf("%s: %+v", name, d.shard())
 		}
-		if d.judge(time.Minute, 3) || d.shard() != ampleDisk {
+		if d.judge(time.Minute, 3, nil, 0) || d.shard() != ampleDisk {
 			t.Errorf("%s: old news still counts", name)
 		}
+	}
+}
+
+func TestAFullDiskThatTheQuorumNeedsGetsOnlyALoan(t *testing.T) {
+	const mib = 1 << 20
+	for absent, want := range map[uint64]diskRoom{1: ampleDisk, 2: {open: 30 * mib}} {
+		var d disks
+		d.note(1, diskRoom{open: -20 * mib}, 0)
+		if d.judge(0, 3, []uint64{absent}, 50*mib); d.forWriters(diskReserve{}) != want.forWriters(diskReserve{}) {
+			t.Errorf("without replica %d writers have %+v", absent, d.forWriters(diskReserve{}))
+		}
+	}
+}
+
+func TestASmallSnapshotIsAwaitedThoughItNeedsTheReserve(t *testing.T) {
+	r := diskReserve{saved: 100, least: 50}
+	if !r.allowsSnapshot(20, 99) || r.allowsSnapshot(30, 99) || r.allowsSnapshot(1, 49) {
+		t.Error("a snapshot may take a quarter of what is free, while the log takes writes")
 	}
 }

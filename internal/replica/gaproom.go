@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"math"
 
 	"example.com/keyspace.git/internal/replica/state"
 )
@@ -14,19 +13,23 @@ func (o *opening) hasGap() bool { return o.log.Gap().After != 0 }
 // shrink replaces the log with a snapshot, if that is smaller.
 func (s *saver) shrink() error {
 	// With no new entries, no compaction's grace would end.
-	if err := s.replaceFiles((*state.Store).CompactedSnapshot, s.log.SaveSnapshotToFree); err != nil || !s.hasGap() {
-		return err
+	err := s.replaceFiles((*state.Store).CompactedSnapshot, s.log.SaveSnapshotToFree)
+	if s.hasGap() {
+		return errors.Join(err, s.log.Repack()) // an earlier snapshot may have left something to free
 	}
-	// The entries after the gap lie among those that filled it, and would keep all their segments.
-	free, _ := s.files.Free(s.DataDir) // on an error, assume that nothing is free
-	return errors.Join(s.log.Rewrite(min(free, s.log.Sizes().Total)/2), s.log.Truncate(math.MaxUint64))
+	return err
 }
 
-// gapCrowdsDisk reports whether it is time to shrink a log that has a gap.
-func (s *saver) gapCrowdsDisk() bool {
-	if !s.hasGap() || s.store.Load().Stats().Incomplete {
-		return false
+// shrinkDue reports whether shrink would free enough.
+func (s *saver) shrinkDue() bool {
+	if !s.hasGap() {
+		return s.snapshotDue()
 	}
-	room, _ := s.gauge.measure()
-	return room.tight() && s.snapshotDue()
+	room, kept := s.gauge.measure()
+	return room.tight() && s.log.Sizes().Total > s.gapWorthShrinking(kept)
+}
+
+// gapWorthShrinking is worthShrinking for a log with a gap. No snapshot frees the entries after that.
+func (o *opening) gapWorthShrinking(snapshotBytes int64) int64 {
+	return max(worthShrinking(snapshotBytes), o.log.Sizes().Snapshot+spareLogBytes) + o.log.BytesAfterGap()
 }

@@ -64,10 +64,7 @@ func (s *saver) replaceFiles(take func(*state.Store) *state.Snapshot, write snap
 		return err
 	}
 	// A lost segment has entries after the snapshot, and without a quorum no later one will cover them.
-	if err := s.log.Rewrite(math.MaxInt64); err != nil {
-		return err
-	}
-	return s.log.Truncate(math.MaxUint64)
+	return s.log.Repack()
 }
 
 // closeState frees the state once the core's loops have ended. If files are lost it first saves the state as a new log,

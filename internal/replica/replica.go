@@ -175,6 +175,7 @@ func (p *process) now() time.Duration { return time.Since(p.started) }
 
 func (p *process) keepOpen(ctx context.Context) error {
 	var refused int64
+	var offered bool
 	for first, readableAt := true, p.now(); ; first = false {
 		log, err := wal.Open(wal.Options{
 			FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first,
@@ -184,8 +185,8 @@ func (p *process) keepOpen(ctx context.Context) error {
 			return err // the files are not ours to use, and waiting will not change that
 		}
 		if err == nil {
-			err = errors.Join(p.serve(ctx, log), log.Close())
-			refused = log.Refused()
+			err = errors.Join(p.serve(ctx, log, offered), log.Close())
+			refused, offered = log.Refused(), errors.Is(err, errSnapshotOffered)
 		}
 		if !errors.Is(err, wal.ErrUnreadable) {
 			readableAt = p.now()
@@ -207,9 +208,9 @@ func (p *process) noteTrouble(err error) {
 	}
 }
 
-// serve serves from an open log until that fails or ctx ends.
-func (p *process) serve(ctx context.Context, log *wal.Log) error {
-	if err := makeRoom(log); err != nil {
+// serve serves from an open log until that fails or ctx ends. One that is offered a snapshot needs no room for entries.
+func (p *process) serve(ctx context.Context, log *wal.Log, offered bool) error {
+	if err := makeRoom(log); err != nil && !offered {
 		p.noteTrouble(err)
 		return p.awaitRoom(ctx, log)
 	}

@@ -89,6 +89,17 @@ func (s *saver) takeSnapshot(ctx context.Context, take func(*state.Store) *state
 	}
 }
 
+// takeComplete is takeSnapshot for a whole one, of a state that has all its history.
+func (s *saver) takeComplete(ctx context.Context) (takenSnapshot, error) {
+	for {
+		snapshot, err := s.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
+		if err != nil || !snapshot.stats.Incomplete {
+			return snapshot, err
+		}
+		snapshot.Close()
+	}
+}
+
 // loop saves a snapshot whenever one is due, or wanted.
 func (s *saver) loop(wanted func() bool) {
 	growth := logGrowth{at: s.now(), bytes: s.log.Sizes().SinceSnapshot}
@@ -109,7 +120,7 @@ func (s *saver) loop(wanted func() bool) {
 		worthSaving := func() bool {
 			return s.snapshotDue() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))
 		}
-		save, due := s.shrink, s.gapCrowdsDisk()
+		save, due := s.shrink, s.hasGap() && s.shrinkDue()
 		if s.readable.Load() {
 			save, due = s.saveSnapshot, awaited || wanted() || worthSaving() && !s.isCatchingUp(sizes)
 		}
@@ -275,7 +286,7 @@ func (w cancelableWriter) Write(p []byte) (int, error) {
 // shrinkLoop replaces the log of a replica that awaits room with a snapshot, if that is much smaller.
 func (s *saver) shrinkLoop() {
 	for wait := reopenEvery; s.await(time.After(wait)); {
-		if s.replayed() && s.snapshotDue() {
+		if s.replayed() && s.shrinkDue() {
 			if err := s.shrink(); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 			}

@@ -16,7 +16,7 @@
 
 The tester's reading that a replica with a gap never mends lost files had the same cause, in `replayed`.
 
-**What is left.** The entries after the gap are written again in one write, so over 64 MiB of them cannot be moved.
+**What was left.** The entries after the gap were written again in one write, so over 64 MiB of them could not be moved. See [the next fix](writes-during-a-gap-fill-the-disk.md).
 
 **Tests.** `TestAFollowerFillsAGapThatIsLargerThanItsDisk` failed without the fix. `TestALogWithAGapIsFreedOnAFullDisk` covers the log's part.
 

@@ -82,6 +82,14 @@ func (v *view) NeededFrom() uint64 {
 	return from
 }
 
+// Absent returns the voters that this leader has long done without. On any other replica it is empty.
+func (v *view) Absent() []uint64 {
+	return slices.DeleteFunc(slices.Clone(v.members.voters), func(id uint64) bool {
+		p := v.peers[id]
+		return v.role != raft.StateLeader || id == v.id || v.now-v.electedAt < v.timeout || p.proven && v.now-p.heardAt < unhealthyTicks
+	})
+}
+
 // HeldByAll returns the index through which every member has this leader's log. On any other replica it is 0.
 func (v *view) HeldByAll() uint64 {
 	if v.role != raft.StateLeader {

@@ -23,6 +23,13 @@ func Leaving(files FS, dir string, foreground, background int64) FS {
 	return &reservedFS{FS: files, dir: dir, leave: [2]int64{Foreground: foreground, Background: background}}
 }
 
+const leastLeftPerByte = 3 // of a small snapshot
+
+// SnapshotRoom returns the size of the largest snapshot that Leaving passes, unless Truncate has made room for it.
+func SnapshotRoom(free, background int64) int64 {
+	return max(free-background, free/(leastLeftPerByte+1))
+}
+
 type reservedFS struct {
 	FS
 	dir       string
@@ -72,7 +79,6 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f reservedFile) checkGrowth(end, free int64) error {
-	const leastLeftPerByte = 3 // of a snapshot
 	if f.use == Background && leastLeftPerByte*end <= free {
 		return nil
 	}

@@ -13,8 +13,8 @@ import (
 // Entries of term 2 past 10 were never committed, and must not come back among those of term 3.
 func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
 	const head, through = 10, 18
-	for seed := range uint64(200) {
-		r := rand.New(rand.NewPCG(seed, 0))
+	for seed := range uint64(400) {
+		r := rand.New(rand.NewPCG(seed/2, 0))
 		m, l := busyMachine(t)
 		must(t, l.Leap(head, through, 3))
 		filled, last := uint64(head), uint64(through)
@@ -27,7 +27,9 @@ func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
 			case 1:
 				at := filled - r.Uint64N(3)
 				must(t, l.SaveSnapshot(metaAt(at, termAt(at)), stateAt(at)))
-				must(t, l.Truncate(math.MaxUint64))
+				if must(t, l.Truncate(math.MaxUint64)); seed%2 == 1 {
+					must(t, l.Repack())
+				}
 			case 2:
 				m.reboot()
 				l = m.open(t)

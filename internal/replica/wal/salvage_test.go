@@ -75,8 +75,7 @@ func TestRewritingEntriesAfterARestartKeepsTheSeal(t *testing.T) {
 	l = m.open(t)
 	m.remove(t, segmentSuffix)
 	must(t, l.SaveSnapshot(metaAt(1, 1), stateAt(1)))
-	must(t, l.Rewrite(1<<20))
-	must(t, l.Truncate(math.MaxUint64))
+	must(t, l.Repack())
 	l = m.open(t)
 	if last, _ := l.LastIndex(); last != 2 || l.Standing().Seal != seal {
 		t.Errorf("it ends at %d, with %+v", last, l.Standing())

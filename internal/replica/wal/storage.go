@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"slices"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -82,10 +83,7 @@ func EntryBytes(e *raftpb.Entry) uint64 { return uint64(len(e.GetData())) + entr
 // from their segments. Damage found there is ErrCorrupt, and CheckFiles reports it. It
 // also fails the log unless lo is committed, since no snapshot could take its place.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	uncached, entries, err := l.locate(lo, hi, maxSize)
-	if err == nil && len(uncached) > 0 {
-		err = l.readEntries(lo, uncached, entries)
-	}
+	entries, err := l.fetch(lo, hi, maxSize)
 	if err == nil {
 		return entries, nil
 	}
@@ -99,6 +97,24 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return nil, err
 	}
 	return nil, l.noteDamage(err)
+}
+
+// fetch reads entries from where they are, which Repack may change during the read.
+func (l *Log) fetch(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	var tried []slot
+	var failure error
+	for {
+		uncached, entries, err := l.locate(lo, hi, maxSize)
+		if err != nil || len(uncached) == 0 {
+			return entries, err
+		}
+		if slices.Equal(uncached, tried) {
+			return nil, failure
+		}
+		if tried, failure = uncached, l.readEntries(lo, uncached, entries); failure == nil {
+			return entries, nil
+		}
+	}
 }
 
 // locate returns the entries that Entries should, except that the first few may

@@ -6,8 +6,6 @@ import (
 	"math"
 	"syscall"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
@@ -43,46 +41,6 @@ func (l *Log) cacheAfter(commit uint64) {
 	if err == nil && l.readEntries(lo, uncached, entries) == nil {
 		l.view.cache.update(l.view.base.index, true, entries)
 	}
-}
-
-// Rewrite writes the entries after the snapshot, or after the gap, once more, so that Truncate can give up their segments.
-// It refuses if they take over mostBytes, or more than a segment.
-func (l *Log) Rewrite(mostBytes int64) error {
-	l.tail.Lock()
-	defer l.tail.Unlock()
-	lo, hi := max(l.view.manifest.snapshot.index, l.view.base.index)+1, l.lastIndexLocked()+1
-	uncached, entries, err := l.locate(lo, hi, uint64(min(mostBytes, l.segmentBytes)))
-	if err != nil || len(entries) == 0 {
-		return err
-	}
-	if uint64(len(entries)) < hi-lo {
-		return errors.New("the entries after the snapshot are too many to write again")
-	}
-	if err := l.readEntries(lo, uncached, entries); err != nil {
-		return err
-	}
-	if err := l.extendTailFor(entries); err != nil {
-		return err
-	}
-	return l.write(change{manifest: l.view.manifest, entries: entries, again: true})
-}
-
-// extendTailFor gives the tail's file room for a write, which may then borrow from the disk's reserve: see disk.Leaving.
-func (l *Log) extendTailFor(entries []*raftpb.Entry) error {
-	var payload uint64
-	for _, e := range entries {
-		payload += EntryBytes(e)
-	}
-	t := &l.tail
-	end := t.offset + sectorOffset(int64(payload)) + 2*disk.PageBytes // for the manifest, and padding
-	size, err := t.file.Size()
-	if err == nil && size < end {
-		err = t.file.Truncate(end)
-	}
-	if err == nil {
-		t.size = max(t.size, end)
-	}
-	return err
 }
 
 // Reclaim makes and locks the log's directory again, which may have been removed.

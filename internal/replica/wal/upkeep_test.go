@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/replica/disk"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestWritesGoOnWhenTheDirectoryIsRemoved(t *testing.T) {
@@ -100,27 +99,10 @@ func TestALogWithAGapIsFreedOnAFullDisk(t *testing.T) {
 	l, err := Open(Options{FS: disk.Leaving(crampedFS{m.disk}, testDir, 1<<20, 1<<20), Dir: testDir, Identity: testID})
 	must(t, err)
 	must(t, l.SaveSnapshotToFree(metaAt(through-1, 3), stateAt(through-1)))
-	must(t, l.Rewrite(entryBytes))
-	must(t, l.Truncate(through))
+	must(t, l.Repack())
 	m.reboot()
 	l = m.open(t)
 	if got := readEntries(t, l); len(got) != len(want) || l.Sizes().Total > entryBytes || l.Gap().After != through-1 {
 		t.Errorf("it has %d of %d entries after %+v, in %+v", len(got), len(want), l.Gap(), l.Sizes())
 	}
-}
-
-func TestALogWithMuchAfterItsGapIsFreed(t *testing.T) {
-	const head, through = 10, 30
-	_, l := busyMachine(t)
-	must(t, l.Leap(head, through, 3))
-	for filled := uint64(head + 1); filled < through; filled++ {
-		appendEntries(t, l, 3, int(l.segmentBytes/8))
-		must(t, l.Fill(entriesMessage(filled, 3, int(l.segmentBytes/2)).GetEntries()))
-	}
-	must(t, l.SaveSnapshotToFree(metaAt(through-1, 3), stateAt(through-1)))
-	err := l.Rewrite(1 << 40)
-	if err != nil && err.Error() != "the entries after the snapshot are too many to write again" {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "A replica that catches up under writes can fill a tight disk, and stay out", err)
 }
