@@ -3,9 +3,7 @@ package etcdapi
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -21,15 +19,11 @@ func behindProxy(t *testing.T) *clientv3.Client {
 }
 
 func proxyTo(t *testing.T, cluster *harness.Cluster) *clientv3.Client {
-	return proxyToRouters(t, cluster, cluster.Endpoints("")[:1])
-}
-
-func proxyToRouters(t *testing.T, cluster *harness.Cluster, endpoints []string) *clientv3.Client {
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	proxy := fmt.Sprint("127.0.0.1:", port)
-	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+strings.Join(endpoints, ","), "--listen-addr="+proxy,
+	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+cluster.Endpoints("")[0], "--listen-addr="+proxy,
 		"--advertise-client-url="+proxy, "--data-dir="+t.TempDir())
 	return cluster.Dial(nil, proxy)
 }
@@ -52,40 +46,19 @@ func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
 
 func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
-	client := proxyToRouters(t, cluster, cluster.Endpoints(""))
-	isRefused := func(err error) bool { return err != nil && strings.Contains(err.Error(), "send it to a router") }
-	// A Compact of the future changes nothing, and shows when every router has met the proxy.
-	for ctx, inARow := within(t), 0; inARow < 30; time.Sleep(time.Millisecond) {
-		_, err := client.Compact(ctx, 1<<60)
-		if inARow++; errors.Is(err, rpctypes.ErrFutureRev) {
-			inARow = 0
-		} else if !isRefused(err) {
-			t.Fatalf("the proxy's Compact is not refused: %v", err)
-		}
-	}
+	client := behindProxy(t)
 	current := put(t, client, podKey, "kept")
 	var revision int64
 	for revision <= current {
 		revision = put(t, client, "key", "value")
 	}
-	if _, err := client.Compact(within(t), revision); !isRefused(err) {
-		t.Errorf("the proxy's Compact got %v", err)
-	}
-	_, err := cluster.Client("").Compact(within(t), revision) // which would fail if the other had been applied
+	_, err := client.Compact(within(t), revision)
 	must(t, err)
 	_, err = client.Get(within(t), podKey, clientv3.WithRev(current), clientv3.WithSerializable())
-	must(t, err)
-	if heard := <-client.Watch(clientv3.WithRequireLeader(within(t)), podKey, clientv3.WithRev(current)); len(heard.Events) != 1 {
-		t.Errorf("a watch that requires a leader got %v", heard.Err())
+	if !errors.Is(err, rpctypes.ErrCompacted) {
+		must(t, err)
 	}
-}
-
-func TestAProxyCompactsAPortOfOneShard(t *testing.T) {
-	t.Parallel()
-	client := proxyTo(t, harness.Start(t, harness.Options{Config: "shards: [default]"}))
-	_, err := client.Compact(within(t), put(t, client, defaultKey, ""))
-	must(t, err)
+	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
 }
 
 func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {

@@ -31,10 +31,9 @@ func TestADenialEndsAWatchBehindTheProxy(t *testing.T) {
 // The proxy keeps a compacted watch until its last client has left, and joins to it those that start later.
 func TestAWatchBehindTheProxyIsNotJoinedToACompactedOne(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
-	client := proxyTo(t, cluster)
+	client := behindProxy(t)
 	first := put(t, client, "key", "first")
-	_, err := cluster.Client("").Compact(within(t), put(t, client, "key", "second"))
+	_, err := client.Compact(within(t), put(t, client, "key", "second"))
 	must(t, err)
 	stays, err := pb.NewWatchClient(client.ActiveConnection()).Watch(t.Context())
 	must(t, err)

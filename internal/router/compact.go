@@ -20,10 +20,6 @@ const compactOthersTime = time.Second
 const firstAgeAllowance = 50 * time.Millisecond
 
 func (p *port) compact(call *rpc.Call) {
-	if call.IsOfProxy() {
-		reject(call, errProxyCompact)
-		return
-	}
 	c, fields, ok := p.admitKeyless(call, access.Compact)
 	if !ok {
 		return

@@ -49,11 +49,6 @@ func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 	doomed := false
 	return func(key, end []byte) (*fanout.Hub, shardapi.KeyRange, error) {
-		if isProxysOwnWatch(stream, key, end) && p.hasSeveralShards() {
-			stream.MarkProxy()
-			stream.Abort(errProxyWatch)
-			return nil, shardapi.KeyRange{}, errProxyWatch
-		}
 		if cutover := p.cluster.PendingCutover(); cutover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
 			p.endAtCutover(stream, p.cluster.Moving(key, end)[0].Shard.From, cutover)

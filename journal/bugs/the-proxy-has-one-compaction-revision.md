@@ -1,38 +1,36 @@
 # Behind `grpc-proxy`, a current revision is called compacted
 
-**Found by** an independent test of clients.
+**Found by** an independent test of clients. **Open.**
 
 **How it shows.** A client compacts through a proxy that stands before the unified port. Its serializable read of another shard, at that shard's current revision, then gets the compaction error.
 
 **Cause.** The proxy's cache remembers the revision of each Compact that succeeds, and itself refuses serializable reads below it. It takes the store for one order of revisions, and each shard has its own.
 
-**Why it was first left open.** Let the pod shard have issued revision r after the default shard issued R, with r < R. A Compact at R must succeed, and must keep r, which is later.
+**Why the store cannot mend it.** Let the pod shard have issued revision r after the default shard issued R, with r < R. A Compact at R must succeed, and must keep r, which is later.
 Once the proxy has seen that success, it refuses a serializable read at r and sends nothing to a router. So no answer of ours can change the outcome, and one of those three facts has to go.
 
 | What would go | Why not |
 |---|---|
-| The Compact's success | The proxy's request is the same as a direct one, so kube-apiserver's compactions would fail too |
+| The Compact's success | A kube-apiserver behind the proxy could not compact. See below |
 | r is kept | Compacting every shard up to the number R, and moving its revision there, makes the proxy's answer true. It also takes the current history from any quieter shard at each Compact, so its watchers would all relist |
 | r < R | One order of revisions ties the leases to the events. Founding the other shards far above the default one helps no cluster that exists, and an import or a restore sets those numbers anew |
 
 A proxy before a shard's own port is right. So is a linearizable read, which the proxy always passes on.
 
-## The fix
+**Test.** `TestACompactBehindTheProxySparesAnotherShardsRevision`, as a known bug.
 
-The table's first row was wrong: the proxy can be told from a direct client. It keeps a watch on `__lostleader`, with [its own headers](a-silent-watch-behind-the-proxy.md).
-A port with several shards marks that watch's connection, and refuses its Compacts with an error that says why (`internal/router/proxy.go`). The shards still compact by age and size.
+## Refusing the proxy's Compact, tried and undone
 
-The watch goes to only one of the proxy's routers. So the router ends it, and the proxy's next try goes to the next router.
+We had thought that a proxy cannot be told from a direct client. It can: it keeps a watch on `__lostleader`, with [its own headers](a-silent-watch-behind-the-proxy.md).
+So we had a port with several shards mark that watch's connection, and refuse its Compacts. The watch goes to only one of the proxy's routers, and all of them had to know.
 
 | Tried | Result |
 |---|---|
 | Go by the headers alone | Not built. Any Go program that uses gRPC itself, or replaces clientv3's interceptor, would lose Compact |
 | Refuse the watch | The proxy asked again on the same stream: 125 times at one router, and never at the other |
-| **End the watch's stream** | It reaches every router |
+| End the watch's stream | It reached every router, and the false error was gone. The proxy opened ten streams a second, and a Compact could still pass in a connection's first 0.1 s |
 
-**Test.** `TestACompactBehindTheProxySparesAnotherShardsRevision`, with two routers, which fails without it. `TestAProxyCompactsAPortOfOneShard` is its control.
+An independent review undid it. The manual promises that the proxy works on any port. The refusal broke every Compact there, to spare only serializable reads that name a revision.
 
-**Cost.** A Compact through such a proxy worked for a client that made no such read, and now fails. A kube-apiserver there logs that every five minutes, by its code.
-The proxy opens ten streams a second. Speed was not measured.
-
-**Left.** A Compact can reach a router before the watch does: on a new connection, for about 0.1 s for each of the proxy's routers.
+The reviewer read the proxy of etcd 3.7.4 for another way. It records the revision of the request, and nothing of the response, whenever the call has no error. It hands the same error, or none, to its caller.
+So no answer is a success to the caller and a failure to the cache. Moving the other shards' revisions past R, without compacting them, would spare later reads, but not one at r.
