@@ -18,8 +18,8 @@
 
 **Fix** (`internal/router/stripes/compact.go`). The router has every stripe reach the revision before it sends the Compact. It waits 0.5 s at most, so that a stripe that is down stops no compaction.
 
-**Test.** `TestASerializableListOutlivesAnOrderingGroupThatStopsAsItCompacts`, which fails without it. It replaces a test that began with the stripes already apart, and made no Compact. Both use fake groups.
+**Test.** `TestASerializableListOutlivesAnOrderingGroupThatStopsAsItCompacts`, which fails without it. It uses fake groups.
 
-**Left.** It still happens with two faults: a stripe that is out of reach during the Compact, and an ordering group that stops before that stripe has caught up.
+**Left.** It still happens with two faults: a stripe that is out of reach during the Compact, and an ordering group that stops before that stripe has caught up. `TestASerializableListPassesACompactionThatAStripeCannotReach` shows that.
 
 **Cost.** A Compact takes one read of each group first. It was not measured.

@@ -2,12 +2,14 @@ package stripes
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
@@ -79,6 +81,19 @@ func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
 			t.Errorf("got code %d at revision %d, want the compaction's", reply.Code, reply.Revision)
 		}
 	})
+}
+
+func TestASerializableListPassesACompactionThatAStripeCannotReach(t *testing.T) {
+	c := New(strandedGroup{}, []Shard{trailingGroup{strandedGroup{revision: 9}, 9}, strandedGroup{revision: 7}}, noGap)
+	defer c.Close()
+	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
+	var failed error
+	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list}); reply.Code == shardapi.NoLeader {
+		failed = errors.New("no leader")
+	} else if reply.Code != shardapi.OK {
+		t.Fatalf("got code %d", reply.Code)
+	}
+	knownbug.Shows(t, "serializable lists fail if a stripe misses a Compact, and the ordering group then stops", failed)
 }
 
 // A dyingOrder is an ordering group at revision 9. It stops once it has compacted, and only the first stripe hears of that.
