@@ -64,3 +64,6 @@ A lack of Events is no sign, since they expire within an hour. An encrypted or c
 **Still open** where the apiservers are not pods. Take two control planes that differ only in that one has no CronJob, and the other keeps one with no Job in a second etcd.
 The named etcd and the command line are the same in both, so the command must do the same in both, and it must import the first. Only another input could tell them apart: the apiservers' own word, which takes credentials that an import does not have.
 `TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing` shows it.
+
+**An independent review.** The proof is sound for the inputs that the command has, and I found no further sign in etcd that a sound control plane could not also show.
+It does not show that no fix exists. The fix is to require a kubeconfig, and to compare the apiservers' count of each resource with the copy's; that changes the command for every user, and is not built.

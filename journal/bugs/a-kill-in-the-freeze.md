@@ -31,3 +31,6 @@ Leaving etcd unfenced is no way out: a write just before it stops would be ackno
 
 **The export.** The command's last step in the cluster and its message to the operator cannot be one act. Suppose that it dies between them. The shards hold the same as if it had died just after the message, when clients may be writing to etcd.
 They must stay closed in that case, so they do in both. Printing first only moves the gap: the operator would move clients while a fence could still lapse.
+
+**An independent review.** Only the export's last gap is proved. The import's argument is one of cost: a stand-by that the operator starts on a second machine, with that machine's own credentials, copies no key and opens no port.
+Nor is a kill between two shards' confirmations covered, since nobody has been told to move then: one commit in the catalog should decide the cutover, and the controller should reopen the shards of a run that lacks it. Neither is small, and neither is built.

@@ -14,3 +14,6 @@ So every router sees the same in both runs until the cancel arrives, which may b
 [Knowing the proxy](the-proxy-has-one-compaction-revision.md) does not help, as both runs have it. Holding its writes for a time only asks for a longer delay. What is left is to refuse every write from a proxy that follows a read of its shard, which is all of them.
 
 **Test.** `TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy` excuses only that late put. The same steps at a router must settle it, and a put whose caller waits must pass the proxy.
+
+**An independent review.** The proof is sound. The proxy of etcd 3.7.4 sends a put's caller nothing before the answer, so a router cannot ask whether that caller still waits.
+A fix needs a change to the proxy or its clients, or the end of the promise that the proxy works.

@@ -20,3 +20,6 @@ One old disk and one dead machine are within what the store promises to survive 
 One command now covers a whole site, and an operator can [give the word in advance](../vouching-for-a-whole-site.md).
 
 **Tests.** `TestAPowerCutWithOneMachineDead` shows it as a known bug. `TestAnUnplannedRebootWaitsUntilTheOperatorVouches` and `TestRebootsWithOneMachineDead` show the wait, and the way on.
+
+**An independent review.** The proof is sound for three machines, and wherever C dies in the power cut itself. It leaves out witnesses on other machines.
+If C died earlier, a catalog with a majority that outlasts both faults could record that C is out, and C would need its commit to count again. That would help only larger clusters, and only until healing has replaced C, so it is not built.

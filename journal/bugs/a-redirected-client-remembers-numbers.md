@@ -73,3 +73,6 @@ It refused the exports of four tests that have no lock, such as the queue in `Te
 3. **`--will-restart` cannot be checked,** since the operator keeps that promise after the command has ended. Nor can the command keep clients off etcd, which runs before it does.
 
 **Test.** `TestAnExportDoesNotCutOverPastAWaiterWithNoLease` shows it.
+
+**An independent review.** This is a proof only for an export through etcd's API. Point 1 names the fix, and the manual already has the operator make the new etcd with `etcdutl snapshot restore`: the export could write that snapshot, with each key's true revisions and version.
+That would mend both the lock with no lease and the unchecked `--will-restart`. It is not built, since it needs a writer of etcd's format, and the freeze would last until the new etcd has started.

@@ -32,3 +32,6 @@ A machine whose supervisor is dead cannot follow a restore, so its replicas are 
 `TestOldFilesServeForAWipedMachineAndForARestore` now runs `apply` before its last wait, since its machine sees just what one of those does.
 
 **Limit.** Machines that a restore left behind, and that no restored machine has reached, are a working cluster for any client that is given their own routers' addresses.
+
+**An independent review.** [The proof of that limit](a-trial-restore-took-the-live-routers.md) is sound. Those machines see just what they would after a power cut of the whole cluster, from which they must return with no help.
+Only something outside them could tell the two apart, such as a permit that each start must fetch, or a new certificate authority for each restore. The first makes every start depend on it, and the second does not stop a client that was forgotten too.

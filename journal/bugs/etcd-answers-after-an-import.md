@@ -56,3 +56,6 @@ By that API it can change keys, leases, alarms, members and Auth. A serializable
 - Deleting the keys gives a forgotten client an empty store, which is a worse answer, and removes the way back.
 - Auth refuses a client that is no user. It lets through an etcd's own users, and any certificate named `root`. For the others it makes the way back depend on a password from a command that may have died,
   and it would have to go on before etcd stops, so every call-off would need it too. An open watch stays silent even so.
+
+**An independent review.** The conclusion holds for an etcd with its own users. The argument passes over members, since a removed one stops serving, but the last cannot be removed.
+For an etcd without Auth, as kubeadm's is, it is a choice and no proof: no watch is open after a restart, so Auth would refuse the forgotten clients. To build it, save the password beside the cluster file before Auth goes on, and have every call-off and the stand-by turn it off.

@@ -32,3 +32,6 @@ But one refused watch then ends every other on its stream, and three tests of `i
 After the first, the hang depends only on which of two goroutines in the client runs first, and the client's cancel sends nothing until that is decided. So the server can neither see the race nor time its answer around it.
 
 The test now excuses a hang only once the refusal has reached the client, and requires the true error from every caller that does not hang. Its control keeps the other watch, and must be answered.
+
+**An independent review.** The proof misses one answer, found by reading clientv3 and not built: end the stream with `Unavailable`, so that the client opens another and sends the unanswered watch first.
+Its refusal then comes on a stream with no watches, where the pause of 100 ms applies, and the other watches resume. That only narrows the race, and a quiet watch that resumes can be told "compacted", so the conclusion stands: the whole fix belongs in clientv3.

@@ -49,3 +49,6 @@ A continuous backup that followed the earlier restore has its revisions, but `ex
 It now leaves a mark of the archive's highest epoch in the backup that it makes. `TestAnArchiveTellsOfARestoreWhoseClockWasAhead` shows it.
 
 Rejected: refuse a restore that has no witness until the operator states the time. Every first restore after the loss of all machines is such a one, and if it was the earlier clock that was ahead, the right time does not help.
+
+**An independent review.** The proof is sound: whatever revision a restore picks, an earlier one with a later clock may have begun above it.
+A random epoch would make equal revisions unlikely, but not lower ones. A floor that the operator states is one more witness, and helps only an operator who knows it.
