@@ -3,6 +3,8 @@ package operate
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,7 +21,15 @@ const (
 
 func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 	t.Parallel()
-	expectGuardedPuts(t, foundGateOf(t, guardedShards, aliceMayOnlyAdd))
+	g := foundGateOf(t, guardedShards, aliceMayOnlyAdd)
+	expectGuardedPuts(t, g)
+
+	alice := g.client(credentials(t, g.certs, "client-alice"))
+	shorter, err := alice.Grant(patient(t), 300)
+	check(t, err)
+	if _, err := alice.Put(patient(t), "/many/0", "", clientv3.WithLease(shorter.ID)); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("moving a key to a shorter lease gave %v", err)
+	}
 }
 
 func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
@@ -32,6 +42,18 @@ func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
 	cluster.Executable = this
 	g.open()
 	expectGuardedPuts(t, g)
+
+	alice := g.client(credentials(t, g.certs, "client-alice"))
+	lease, err := alice.Grant(patient(t), 600)
+	check(t, err)
+	put(t, alice, "/large", strings.Repeat("x", 1<<20))
+	ops := append(slices.Repeat([]clientv3.Op{clientv3.OpGet("/large", clientv3.WithPrefix())}, 4), clientv3.OpPut("/large", "", clientv3.WithLease(lease.ID)))
+	for range 130 { // whose replies would fill the router's room twice
+		g.waitUntil("a Txn with a large reply to be judged", func() bool {
+			_, err := alice.Txn(patient(t)).Then(ops...).Commit()
+			return errors.Is(err, rpctypes.ErrPermissionDenied)
+		})
+	}
 }
 
 func expectGuardedPuts(t *testing.T, g gate) {
@@ -90,5 +112,10 @@ func expectOwnKeyPut(t *testing.T, alice, owner *clientv3.Client, prefix string,
 	check(t, err)
 	if kv := list(t, owner, own).Kvs[0]; string(again.PrevKv.Value) != "first" || kv.ModRevision != again.Header.Revision || kv.Lease != int64(id) {
 		t.Errorf("a put on the key's own lease gave %v, and left %v", again, kv)
+	}
+	next, err := alice.Grant(patient(t), 600)
+	check(t, err)
+	if _, err := alice.Put(patient(t), own, "third", clientv3.WithLease(next.ID)); err != nil {
+		t.Errorf("an update with a fresh lease, like kube-apiserver's, gave %v", err)
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // guardLeases keeps a client from deleting a key by moving it to a lease that then ends. Where it is denied deletes,
-// it may put a key on a lease only if the key is new, or on that lease already.
+// it may put a key on a lease only if the key is new, or has a lease whose TTL is no longer.
 func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 	earlier := 0
 	for i := range spans {
@@ -33,7 +33,7 @@ func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 }
 
 // A guard has a write's shard make that check, in the write's own step.
-// Until an upgrade is final the shard cannot, and the router makes it by a read just before each attempt.
+// Until an upgrade is final the shard cannot, and the router makes it by a read just before each attempt. That does not compare TTLs.
 type guard struct {
 	keys           []string
 	marks          []byte // see etcdwire.WithGuards
@@ -51,6 +51,15 @@ func (g *guard) around(body []byte) (_ []byte, ready bool) {
 	}
 	ready, g.passed = g.passed, false
 	return g.body, ready
+}
+
+// turnsToReads is for a shard that has not understood a write. It reports whether marks may be why. g may be nil.
+func (g *guard) turnsToReads() bool {
+	if g == nil || g.byRead {
+		return false
+	}
+	g.byRead = true
+	return true
 }
 
 func (w *write) checkThenSend() {
@@ -105,7 +114,7 @@ func (g *guard) wouldMove(txn *pb.TxnRequest, found *pb.TxnResponse) bool {
 	}
 	for i, op := range ops {
 		put, kvs := op.GetRequestPut(), found.Responses[i].GetResponseRange().GetKvs()
-		moves := put.GetLease() != 0 && len(kvs) > 0 && kvs[0].Lease != put.Lease && slices.Contains(g.keys, string(put.Key))
+		moves := put.GetLease() != 0 && len(kvs) > 0 && kvs[0].Lease == 0 && slices.Contains(g.keys, string(put.Key))
 		if moves || g.wouldMove(op.GetRequestTxn(), found.Responses[i].GetResponseTxn()) {
 			return true
 		}

@@ -32,12 +32,13 @@ const streamBytes, waitingRenewalBytes = 16 << 10, 12 << 10
 // A renewal is one keep-alive.
 type renewal struct {
 	session.Write
-	port   *port
-	home   *shard // of the lease
-	id     int64
-	claim  claim
-	stream *rpc.Stream
-	memory *streamCharges
+	port     *port
+	home     *shard // of the lease
+	id       int64
+	claim    claim
+	stream   *rpc.Stream
+	memory   *streamCharges
+	stranded *strandedLeases
 
 	due    chan struct{} // closed once it is done, or should be waited for no longer
 	done   chan struct{} // closed once the fields below are set; is replaced before due is closed, if at all
@@ -74,7 +75,8 @@ func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFact
 	defer r.memory.giveBack(waitingRenewalBytes)
 	p, patience := r.port, partsPatience
 	for _, part := range lease.Parts {
-		if holder := p.shards[p.cluster.Shard(part.Shard)]; holder != nil && holder.client.View().LeaderlessFor > partsPatience {
+		if holder := p.shards[p.cluster.Shard(part.Shard)]; holder != nil && holder.isDown() {
+			r.stranded.note(holder, r.id, time.Duration(lease.TTL)*time.Second)
 			patience = 0
 		}
 	}
@@ -143,19 +145,7 @@ func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 	var manyLeases atomic.Bool
 	go func() {
 		defer close(renewals)
-		for first := int64(0); ended == nil; {
-			var r *renewal
-			if r, ended = p.startRenewal(stream, memory); ended == nil {
-				if first = cmp.Or(first, r.id); r.id != first {
-					manyLeases.Store(true)
-				}
-				select {
-				case renewals <- r:
-				case <-ctx.Done():
-					ended = ctx.Err()
-				}
-			}
-		}
+		ended = p.startRenewals(stream, memory, renewals, &manyLeases)
 	}()
 	var late sync.WaitGroup
 	for r := range renewals {
@@ -184,21 +174,40 @@ func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 	return ended
 }
 
-// startRenewal waits for the stream's next request.
-func (p *port) startRenewal(stream *rpc.Stream, memory *streamCharges) (*renewal, error) {
-	body, err := stream.Recv()
-	if err != nil {
-		return nil, err
+// startRenewals takes the stream's requests until it ends.
+func (p *port) startRenewals(stream *rpc.Stream, memory *streamCharges, started chan<- *renewal, manyLeases *atomic.Bool) error {
+	stranded := &strandedLeases{memory: memory, byHolder: map[*shard]map[int64]time.Time{}}
+	for first := int64(0); ; {
+		body, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		id, ok := etcdwire.Int(body, 1)
+		if !ok {
+			return etcdwire.ErrMalformed
+		}
+		if first = cmp.Or(first, id); id != first {
+			manyLeases.Store(true)
+		}
+		if manyLeases.Load() && stranded.isRepeat(id) {
+			continue
+		}
+		r := &renewal{port: p, home: p.home, id: id, stream: stream, memory: memory, stranded: stranded, due: make(chan struct{})}
+		if r.claim, err = p.admit(stream, p.home, access.Lease, nil, len(body)); err != nil {
+			return err
+		}
+		r.start()
+		select {
+		case started <- r:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
 	}
-	id, ok := etcdwire.Int(body, 1)
-	if !ok {
-		return nil, etcdwire.ErrMalformed
-	}
-	r := &renewal{port: p, home: p.home, id: id, stream: stream, memory: memory, due: make(chan struct{})}
+}
+
+func (r *renewal) start() {
+	p, id, stream := r.port, r.id, r.stream
 	r.done = r.due
-	if r.claim, err = p.admit(stream, p.home, access.Lease, nil, len(body)); err != nil {
-		return nil, err
-	}
 	request := encodeInts(id)
 	if identity := trust.Identity(stream.Peer().TLS); p.restricts(identity, access.Put) {
 		request = encodeInts(id, granterOf(identity), etcdwire.Flag(true))
@@ -207,5 +216,4 @@ func (p *port) startRenewal(stream *rpc.Stream, memory *streamCharges) (*renewal
 		Op: shardapi.OpLeaseKeepAlive, Body: leaseparts.AskingFacts(request), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
 	}
 	p.home.client.Submit(&r.Write)
-	return r, nil
 }

@@ -11,3 +11,9 @@ Now it first runs the Txn as a read, which finds the path and each key's lease. 
 No wrapping can do better, since a full Txn has no operation to spare.
 
 **Test.** `TestAClientThatMayNotDeleteMovesNoKeyToALease`, and `TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize`. **Cost.** Before `finalize`, such a write takes two attempts and a read. Not measured.
+
+**Two more,** from another independent tester.
+
+- The second attempt was sent before the first had given back its room for a large reply, so after 63 such Txns the router refused all large ones. It is now sent afterwards.
+- kube-apiserver puts a key on a fresh lease at each update, so a rule that denied only deletes cost it its own lease and its Event updates. A key that has a lease may now move to one whose TTL is no lower.
+  Deadlines or granters would be a stricter test, but stripes know neither, and a gateway's Events pass to kube-apiserver. The price is that such a client can move another's leased key to a lease that nobody renews.

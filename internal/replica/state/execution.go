@@ -225,11 +225,18 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound
 	case op.Guarded:
-		if old := x.store.db.Latest(op.Key); old != nil && !x.satisfies(old, &etcdwire.Compare{Target: pb.Compare_LEASE, Number: op.Lease}) {
+		if old := x.store.db.Latest(op.Key); old != nil && x.store.leases.shortens(old.Lease(), op.Lease) {
 			return shardapi.KeyGuarded
 		}
 	}
 	return shardapi.OK
+}
+
+// shortens reports whether a key would get a lower TTL by a change of lease. A stripe does not know a part's, and lets that pass.
+func (ls *leases) shortens(from, to int64) bool {
+	old, _ := ls.get(from)
+	next, _ := ls.get(to)
+	return from == 0 || next.ttl != 0 && next.ttl < old.ttl
 }
 
 // tooLarge judges the size of the reply before any of it is built, so that a
