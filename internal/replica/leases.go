@@ -2,9 +2,10 @@ package replica
 
 import (
 	"bytes"
-	"context"
+	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -24,22 +25,33 @@ func (r *reader) start(q question, allowed bool) {
 	go r.startAfterRevokes(q, revokes)
 }
 
-// startAfterRevokes waits only so long. The state then refuses the read if it names a key that is still in doubt.
+// startAfterRevokes has a read sent again if it waits long, since the replica may no longer lead.
+// One that a renewal may need goes on instead, and the state refuses it if its key is in doubt.
 func (r *reader) startAfterRevokes(q question, revokes []<-chan struct{}) {
 	defer r.conn.Flush()
-	patience := shardapi.ResendWithin / 2
-	if r.self.Shard.Class.Policy().Protected { // a renewal may need a get
+	patience, hurried := shardapi.ResendWithin/2, r.self.Shard.Class.Policy().Protected && renewalMayNeed(q)
+	if hurried {
 		patience = 50 * time.Millisecond
 	}
-	waiting, cancel := context.WithTimeout(q.ctx, patience)
-	defer cancel()
+	late := time.After(patience)
 	for _, settled := range revokes {
 		select {
 		case <-settled:
-		case <-waiting.Done():
+		case <-late:
+			r.startSettled(q, hurried)
+			return
 		}
 	}
 	r.startSettled(q, true)
+}
+
+// renewalMayNeed is false for a read with a range, and for the count that stands in for a Txn's.
+func renewalMayNeed(q question) bool {
+	var request etcdwire.Request
+	if request.Parse(q.Op, q.Body) != nil {
+		return !q.Op.AnswersWithPage()
+	}
+	return !request.Ops[0].CountOnly && !slices.ContainsFunc(request.Spans(), func(s etcdwire.Span) bool { return len(s.End) > 0 })
 }
 
 func (p *process) leaseChores() (none shardapi.LeaseChores) {

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A merge scans a range that spans shards, reading each shard at one revision.
@@ -100,12 +101,29 @@ func (m *merge) narrow(ctx context.Context) error {
 	return nil
 }
 
-func (m *merge) open(ctx context.Context, piece topology.Piece) error {
-	op := m.op
-	op.Key, op.End = piece.Start, piece.End
-	if len(op.End) == 0 {
+func overPiece(op etcdwire.Op, piece topology.Piece) etcdwire.Op {
+	if op.Key, op.End = piece.Start, piece.End; len(op.End) == 0 {
 		op.End = []byte{0}
 	}
+	return op
+}
+
+// settleLaterPieces comes before a shard's first piece fixes its revision. A Revoke in doubt holds back only the reads that name its keys.
+func (m *merge) settleLaterPieces(ctx context.Context, s *shard) error {
+	for _, piece := range m.unread[1:] {
+		if m.shard.router.shards[piece.Shard] != s {
+			continue
+		}
+		first := etcdwire.EncodeRange(overPiece(etcdwire.Op{Limit: 1, KeysOnly: true}, piece))
+		if p := s.readPage(ctx, m.ticket, shardclient.Read{Op: shardapi.OpRangeMore, Body: first, Linearizable: true}); p.err != nil {
+			return p.err
+		}
+	}
+	return nil
+}
+
+func (m *merge) open(ctx context.Context, piece topology.Piece) error {
+	op := overPiece(m.op, piece)
 	if op.Limit > 0 {
 		op.Limit = max(op.Limit-m.taken, 1) // one past the limit shows that there are more
 	}
@@ -115,6 +133,10 @@ func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 	h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
 	if h.pinned {
 		if err := h.goOn(ctx); err != nil {
+			return err
+		}
+	} else if !op.Serializable {
+		if err := m.settleLaterPieces(ctx, s); err != nil {
 			return err
 		}
 	}

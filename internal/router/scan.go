@@ -116,7 +116,7 @@ func (c *cursor) request(skip int) shardclient.Read {
 func (c *cursor) goOn(ctx context.Context) error {
 	c.begun = true
 	counting := *c
-	counting.op.CountOnly, counting.pinned = true, false // so that the leader says whether any of these keys is in doubt
+	counting.op.CountOnly = true
 	p := c.shard.readPage(ctx, c.ticket, counting.request(0))
 	c.sum.count = p.Count
 	return p.err

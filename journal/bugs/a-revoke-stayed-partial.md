@@ -14,4 +14,9 @@
 
 **A failure.** We first told stripes of a doubt by a negative seal. A directive cannot encode that, so the stripes stopped. Only the test with real processes showed it.
 
+**Two more,** which an independent tester found in the fix within half an hour.
+
+- A striped list chose its revision and only then waited, so it showed keys that the Revoke deleted meanwhile. It now waits first, and so does a list across shards: `TestAListTakesItsRevisionAfterItsKeysAreSettled`.
+- Overlapping Revokes starved every range with their keys, with no fault. A range now waits only for the intents that came before it: `TestARangeIsHeldBackOnlyByAnOverdueIntent`. A critical shard with stripes still waits for later ones.
+
 **Cost.** The lease's keys, and lists that cover one, are unavailable while the holder is in doubt. Speed was not measured.

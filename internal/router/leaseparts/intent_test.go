@@ -169,3 +169,21 @@ func TestAHolderNeverGuessesWhatItsHomeHasDecided(t *testing.T) {
 		})
 	}
 }
+
+func TestARangeIsHeldBackOnlyByAnOverdueIntent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := withKeysInHolders(t)
+		holder, all := c.shards["x"], etcdwire.EncodeRange(etcdwire.Op{Key: []byte{0}, End: []byte{0}})
+		listed, _ := c.peek("a", 1).PartIn("x")
+		c.runAlone(func(ctx context.Context) { holder.must(Shards(c.reach).intend(ctx, listed, 1<<62, time.Second)) })
+		for _, want := range [][2]shardapi.Code{{}, {shardapi.NoLeader, shardapi.LeaseSealed}} {
+			got := [2]shardapi.Code{
+				holder.ReadFor(state.Asker{Linearizable: true}, shardapi.OpRange, all, nil).Code,
+				holder.run(shardapi.OpTxn, etcdwire.AppendBytes(nil, 2, etcdwire.AppendBytes(nil, 1, all))).Code,
+			}
+			if c.pass(time.Second); got != want {
+				t.Errorf("a list and a Txn with one got %v, not %v", got, want)
+			}
+		}
+	})
+}

@@ -35,12 +35,12 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 		return c.readAt(ctx, q, op)
 	}
 	for {
-		now, spokenFor := c.findPresent(ctx, q)
+		now := c.presentOf(ctx, q, op)
 		if now.Code != shardapi.OK {
 			return now
 		}
 		op.Revision = now.Revision
-		reply := c.readAt(ctx, shardclient.Read{Op: q.Op, Linearizable: q.Linearizable && !spokenFor, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
+		reply := c.readAt(ctx, shardclient.Read{Op: q.Op, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
 		if reply.Code != shardapi.Compacted { // which nobody who asks for the present may hear
 			reply.Revision = op.Revision
 			return reply
@@ -50,6 +50,14 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 		q.MinRevision = max(q.MinRevision, compacted.Int())
 		pause.For(ctx, retryPause) // if ctx has ended, the next read says so
 	}
+}
+
+// presentOf is present for a range. If that has keys in doubt, their Revoke must be settled before the revision is chosen.
+func (c *Client) presentOf(ctx context.Context, q shardclient.Read, op etcdwire.Op) shardapi.Reply {
+	if !q.Linearizable || q.Op == shardapi.OpMoveRange {
+		return c.present(ctx, q)
+	}
+	return c.presentBy(ctx, q, shardapi.OpRangeMore, etcdwire.EncodeRange(etcdwire.Op{Key: op.Key, End: op.End, Limit: 1, KeysOnly: true}))
 }
 
 func (c *Client) readAt(ctx context.Context, q shardclient.Read, op etcdwire.Op) shardapi.Reply {

@@ -34,3 +34,25 @@ func TestASerializableListNeedsNoOrderingGroup(t *testing.T) {
 		t.Errorf("got code %d at revision %d, want the revision that all stripes have", reply.Code, reply.Revision)
 	}
 }
+
+// A doubtingStripe finishes a Revoke, in revision 8, while a linearizable read of its keys waits.
+type doubtingStripe struct{ strandedGroup }
+
+func (doubtingStripe) Read(_ context.Context, q shardclient.Read) shardapi.Reply {
+	if q.Op == shardapi.OpRevision {
+		return shardapi.Reply{Revision: 7}
+	}
+	if q.Op == shardapi.OpFrontier {
+		return shardapi.Reply{Revision: 7, Body: shardapi.Frontier{Revision: 7, Last: []int64{7, 7}, Terms: []uint64{0, 0}}.Append(nil)}
+	}
+	return shardapi.Reply{Revision: 8, Body: shardapi.Page{}.Append(nil)}
+}
+
+func TestAListTakesItsRevisionAfterItsKeysAreSettled(t *testing.T) {
+	c := New(doubtingStripe{}, []Shard{doubtingStripe{}, doubtingStripe{}}, noGap)
+	defer c.Close()
+	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
+	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list, Linearizable: true}); reply.Code != shardapi.OK || reply.Revision != 8 {
+		t.Errorf("got code %d at revision %d", reply.Code, reply.Revision)
+	}
+}

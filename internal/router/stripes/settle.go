@@ -138,26 +138,25 @@ func readsOnlyPresentKeys(q shardclient.Read) bool {
 
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	now, _ := c.findPresent(ctx, q)
-	return now
+	return c.presentBy(ctx, q, shardapi.OpRevision, nil)
 }
 
-// findPresent also reports whether a frontier has spoken for every stripe.
-func (c *Client) findPresent(ctx context.Context, q shardclient.Read) (now shardapi.Reply, spokenFor bool) {
+// presentBy is given the read with which to ask the stripes, if it must.
+func (c *Client) presentBy(ctx context.Context, q shardclient.Read, op shardapi.Op, body []byte) shardapi.Reply {
 	if q.Linearizable {
 		s, enough := c.NextRound().settle(ctx), true
 		for number := 0; enough && s.code == shardapi.OK && number < len(c.stripes); number++ {
 			enough = c.speaksFor(&s.Frontier, number)
 		}
 		if enough {
-			return shardapi.Reply{Code: s.code, Revision: s.Revision}, true
+			return shardapi.Reply{Code: s.code, Revision: s.Revision}
 		}
 	}
-	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	replies, outcome := c.readAll(ctx, shardclient.Read{Op: op, Body: body, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
 	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
 		for _, reply := range replies {
 			outcome.Revision = min(outcome.Revision, reply.Revision)
 		}
 	}
-	return outcome, false
+	return outcome
 }
