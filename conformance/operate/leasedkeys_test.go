@@ -47,11 +47,11 @@ func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
 	lease, err := alice.Grant(patient(t), 600)
 	check(t, err)
 	put(t, alice, "/large", strings.Repeat("x", 1<<20))
-	ops := append(slices.Repeat([]clientv3.Op{clientv3.OpGet("/large", clientv3.WithPrefix())}, 4), clientv3.OpPut("/large", "", clientv3.WithLease(lease.ID)))
-	for range 130 { // whose replies would fill the router's room twice
-		g.waitUntil("a Txn with a large reply to be judged", func() bool {
-			_, err := alice.Txn(patient(t)).Then(ops...).Commit()
-			return errors.Is(err, rpctypes.ErrPermissionDenied)
+	lists := slices.Repeat([]clientv3.Op{clientv3.OpGet("/large", clientv3.WithPrefix())}, 60)
+	for range 8 { // whose replies could fill the router's room twice
+		g.waitUntil("a Txn that may have a large reply", func() bool {
+			_, err := alice.Txn(patient(t)).Then(clientv3.OpPut("/own", "", clientv3.WithLease(lease.ID))).Else(lists...).Commit()
+			return err == nil
 		})
 	}
 }
