@@ -1,6 +1,6 @@
 # A recovered stripe gives its last writes new revisions
 
-**Fixed unless the ordering group is recovered too. Found by** an independent test of the operator's tools.
+**Fixed wherever a surviving disk has the revision. Found by** an independent test of the operator's tools.
 
 **How it showed.** A stripe's replica is killed just after it has acknowledged a Lock, the other two disks are lost, and `recover` uses it. With real processes the holder's key went from create revision 6 to 9, past a waiter's 7.
 Killed 2 s later, it kept its revision. That run's waiter had given up, so two holders at once were not seen, but they follow from the order.
@@ -34,11 +34,15 @@ From cluster version 10 a ledger keeps the directives that have left its queue a
 The two histories above then leave different disks. That test still runs at version 9, where it holds.
 So does `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`. With my first trail, one long range delete took its snapshot to 8,902,880 bytes, over its bound. So a trail leaves out a delete that does not fit.
 
-**Still open.** If the ordering group is recovered too, its survivor's directives may never have been committed, so they are not followed. And a trail that one absent replica has filled has no room for a second that goes later.
+**The third fix: stripes vouch for a recovered ordering group.** Its directives were never followed, since its log's end may not have been committed. But a stripe follows only committed directives.
+So one that any claimant shares with its ledger proves the log up to there, for every stripe (`provenBy`). A waiter that kept its revision thus vouches for the holder's, which is earlier.
+To follow all directives without that proof gave one revision to two writes, in the second seed of `TestARecoveryOfEveryGroupGivesNoRevisionToAnotherWrite`. It adds no record, and applies from cluster version 10.
+
+**Still open.** If the ordering group's survivor has missed the directive too, no disk has the revision. One at the very end of its log can lack a stripe to vouch for it. And a trail that one absent replica has filled has no room for a second that goes later.
 With three replicas that needs the first to be back in the majority before it is known to have the whole log; with five, two may simply be down.
 
 **Tests.** `TestARecoveredStripeKeepsTheRevisionsThatItsPeersHadNotLogged`, and with real processes `TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite`. `TestARecoveredStripeKeepsTheOrderOfALocksKeys` and `TestATrailEndsOnceEveryReplicaHasIt` cover the trail.
-`TestALocksKeysKeepTheirOrderIfTheOrderingGroupIsRecoveredToo` is marked, for what is left.
+`TestALocksKeysKeepTheirOrderIfTheOrderingGroupIsRecoveredToo` and `TestARevisionThatNoStripeVouchesForIsNotKept` cover the third fix.
 A throwaway test played 1,500 random histories under both rules, with repeated recoveries, deposed leaders, exclusions, leases and range deletes. No key ever had two values at one revision.
 Four ended with other keys. In those the stripe now had a range delete as it was first issued, so it could pass that on when the ordering group was recovered later.
 

@@ -112,10 +112,11 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 		o.leases.renewAll(now, keepLeaseTime)
 	}
 	told := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return o.version >= RecoversMirrors && o.serving > 0 && l.claimed.Done == 0 })
+	proven := o.provenBy(claimants)
 	o.leases.learn(told, dropDeadEnd(claimants), now)
 	var finishes []func()
 	for _, l := range claimants {
-		finishes = append(finishes, o.rejoin(l, deletes, absences, known))
+		finishes = append(finishes, o.rejoin(l, deletes, absences, known, proven))
 	}
 	// A watch that is current waits for the next revision. To jump further than the epoch would take a later restore's revisions.
 	o.restartAt(max(o.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
@@ -126,13 +127,13 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 }
 
 // rejoin takes one claimant back, with what all groups remember. Once its leases are reset, finish orders the rest of the entries that it held.
-func (o *ordering) rejoin(l *ledger, deletes map[int64]shardapi.Directive, absences []shardapi.Absence, known floors) (finish func()) {
+func (o *ordering) rejoin(l *ledger, deletes map[int64]shardapi.Directive, absences []shardapi.Absence, known floors, proven int64) (finish func()) {
 	r, void := l.claimed, o.belowFloor
 	if l.orphaned || l.behind() || l.strayed() { // what has no revision here may have had one
 		void = func(e shardapi.PermittedEntry) bool { return known.ruledOut(r.Stripe, e) }
 	}
 	reached, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
-	o.reissue(l, &waiting)
+	o.reissue(l, &waiting, proven)
 	missed, skips := missedSkip(r, absences)
 	var ruledOut unrun
 	excluded := l.exclusion != (exclusion{})
@@ -284,13 +285,16 @@ func (l *ledger) inherit(old *ledger) {
 }
 
 // followable returns the directives that a claimant can still follow just as its lost replicas would have, up to the last that runs
-// an entry which it holds. That one may be cut short. An orphan has none, since its own may never have been committed.
-func (l *ledger) followable(waiting unrun) []shardapi.Directive {
+// an entry which it holds. That one may be cut short. An orphan's end before a proven revision, since later ones may never have been committed.
+func (l *ledger) followable(waiting unrun, proven int64) []shardapi.Directive {
 	r, eras := l.claimed, l.claimed.Claim.Lineage.Eras
-	if !r.Claim.KeepsRevisions || l.orphaned || len(eras) == 0 || lastEra(eras).StripeEpoch != l.epoch {
+	if !r.Claim.KeepsRevisions || l.orphaned && l.shared() != r.Done || len(eras) == 0 || lastEra(eras).StripeEpoch != l.epoch {
 		return nil
 	}
 	next, n := l.following(r.Done), 0
+	if l.orphaned {
+		next = issuedBefore(next, proven)
+	}
 	for i, d := range next {
 		if d.Kind != shardapi.RunEntries && d.Kind != shardapi.SkipEntries {
 			continue
@@ -322,7 +326,7 @@ func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
 }
 
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order. Those that are not followable get new revisions.
-func (o *ordering) reissue(l *ledger, waiting *unrun) {
+func (o *ordering) reissue(l *ledger, waiting *unrun, proven int64) {
 	old, r, shared := *l, l.claimed, l.shared()
 	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: o.clock, keepsPast: true, permitted: !r.Unpermitted, exclusion: old.outlasting(), tickets: old.tickets}
 	defer func() { l.reporting = r }() // until then, the directives that it repeats bring the leases that its entries want
@@ -337,7 +341,7 @@ func (o *ordering) reissue(l *ledger, waiting *unrun) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: o.leases.told()})
 		l.reporting = r
 	}
-	for _, d := range old.followable(*waiting) {
+	for _, d := range old.followable(*waiting, proven) {
 		l.issueAsBefore(d, waiting)
 		shared = d.Number
 	}

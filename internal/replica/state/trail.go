@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
@@ -39,4 +40,29 @@ func (l *ledger) following(number uint64) (next []shardapi.Directive) {
 		add(d)
 	}
 	return next
+}
+
+// provenBy returns a revision through which a recovered ordering group's log was committed. Stripes follow only
+// committed directives, so one that a claimant shares with its ledger vouches for all that the log had issued before, to any stripe.
+func (o *ordering) provenBy(claimants []*ledger) (revision int64) {
+	for _, l := range claimants {
+		switch shared := l.shared(); {
+		case o.version < keepsTrails || len(l.eras) == 0 || len(l.claimed.Claim.Lineage.Eras) == 0:
+		case shared == l.claimed.Done:
+			revision = max(revision, min(l.last, l.claimed.Claim.Revision))
+		case shared == l.issued:
+			revision = max(revision, l.last)
+		}
+	}
+	return revision
+}
+
+// issuedBefore returns the directives through the last that runs entries from before a revision.
+func issuedBefore(directives []shardapi.Directive, revision int64) []shardapi.Directive {
+	for i, d := range slices.Backward(directives) {
+		if d.Kind == shardapi.RunEntries && d.Revision < revision {
+			return directives[:i+1]
+		}
+	}
+	return nil
 }

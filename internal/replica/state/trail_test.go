@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -72,7 +71,26 @@ func TestALocksKeysKeepTheirOrderIfTheOrderingGroupIsRecoveredToo(t *testing.T) 
 	s.recoverStripe(s.stripes[0], survivor)
 	s.recoverOrder(s.disk())
 	s.settle()
-	knownbug.Shows(t, "a stripe that is recovered with its ordering group gives its last writes new revisions", s.holderIsFirst())
+	if err := s.holderIsFirst(); err != nil {
+		t.Error(err)
+	}
+}
+
+// The ordering group's survivor gave a revision to one key in an entry that never committed. The next leader gave it to another.
+func TestARevisionThatNoStripeVouchesForIsNotKept(t *testing.T) {
+	s := newestStripedShard(t, 2)
+	s.write(1, "before", 0)
+	s.settle()
+	s.stripes[0].commit(putCommand("held", nil, 0))
+	survivor, unused := s.stripes[0].disk(), s.Stats().Revision+1
+	r := s.stripes[0].report()
+	s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
+	s.recoverStripe(s.stripes[0], survivor)
+	s.recoverOrder(s.disk())
+	s.settle()
+	if _, kvs := s.stripes[0].page(shardapi.OpRange, &pb.RangeRequest{Key: []byte("held")}); len(kvs) != 1 || kvs[0].ModRevision <= unused {
+		t.Errorf("the stripe has %v, and clients may have seen revision %d on another write", kvs, unused)
+	}
 }
 
 func TestATrailEndsOnceEveryReplicaHasIt(t *testing.T) {
