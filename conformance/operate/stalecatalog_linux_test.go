@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // awaitReplicasOn waits until the default shard's replicas on some machines answer, as the first of those has them.
@@ -175,6 +177,34 @@ func TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst(t *testing.T) {
 	f.waitReadyOn("c", 1)
 	expect(t, client, "old", "v")
 	expect(t, client, "new", "v")
+}
+
+// c misses that the shard shrinks onto a, which is away for the recovery.
+func TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "{name: default, replicas: 3}")
+	put(t, client, "old", "v")
+	f.change("check")
+	f.stop("c")
+	f.edit("replicas: 3", "replicas: 1")
+	f.change("apply")
+	f.leaveOnlyTheCopyOnC()
+	if out, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile); err == nil {
+		t.Fatal("the later file did not stop the recovery:", out)
+	}
+	f.recoverOnC("--shard", "default")
+	put(t, client, "new", "v")
+	f.start("a")
+	for _, name := range []string{"b", "c"} {
+		f.waitUntil(name+" to hear of the change", func() bool { return len(f.fileOn(name).Default().Replicas) == 1 })
+	}
+	f.waitReady()
+	expect(t, client, "old", "v")
+	var lost error
+	if len(list(t, client, "new").Kvs) == 0 {
+		lost = errors.New("a write from after the recovery is gone")
+	}
+	knownbug.Shows(t, "a machine that returns with a shrunken shard undoes its recovery", lost)
 }
 
 // c takes the file of a split, and stops before the new shard's founders have met. The split ends without it.

@@ -21,7 +21,7 @@ A recovery of the catalog also kept the caller's denials in a second step, which
 So the command refuses only on a sign that the shard has changed: two stores are silent, the caller's file has another layout for it, or the copy is from the middle of its split or change of stripes.
 
 **Left.** With no such sign, the silent machine can still return with a change of the recovered shard. If that is one of stripes, the shard is down until a second `recover`, which keeps the writes that followed the first.
-If the shard had been shrunk onto that machine, its copy serves again, by reading, and the recovered logs are set aside. Only the operator's later file can show that beforehand.
+If the shard had been shrunk onto that machine, its copy serves again, and the recovered logs are set aside. Only the operator's later file can show that beforehand. `TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites` marks it.
 
 **Tests.** `TestARecoveryFromAnOldCatalogTakesNoStripesFromAnotherShard`, `TestARecoveredCatalogDoesNotFoundASplitShardAgain`, `TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst`,
 `TestFoundingAGroupDeletesNothingThatItFinds`, `TestARecoveryOfTheCatalogLowersNoGenerationAndReadmitsNobody`.
