@@ -4,11 +4,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestASplitEndsThoughAMachineDiedAsItBegan(t *testing.T) {
@@ -33,15 +36,40 @@ func TestASplitEndsThoughAMachineDiedAsItBegan(t *testing.T) {
 
 func TestAClusterIsBackedUpThoughASplitWasInterrupted(t *testing.T) {
 	t.Parallel()
-	f, _ := foundWithSpares(t, 3, "a", "b", "c")
-	begun, err := f.file().BeginSplit(topology.NewShard{Name: "sales", Prefix: sales})
+	halting, all := harness.Halting(t), []string{"a", "b", "c", "edge"}
+	f, expectKey := foundWithSpares(t, 3, all[:3:3]...)
+	client, onEdge := f.Dial(nil, f.waitReady().Endpoints...), filepath.Join(f.Dir, "edge")
+	lease, err := client.Grant(patient(t), 3600)
 	check(t, err)
-	f.push(begun)
-	out, err := f.Run("backup", filepath.Join(t.TempDir(), "backup"), "--dir", filepath.Join(f.Dir, "edge"))
-	if err != nil && !strings.Contains(out+err.Error(), "is being split off") {
-		t.Fatal(err, out)
+	_, err = client.Put(patient(t), sales+"early", "v", clientv3.WithLease(lease.ID))
+	check(t, err)
+	command := f.Spawn("env", harness.HaltVariable+"="+harness.FencedToLast, halting, "split", sales, "sales", "--dir", onEdge)
+	f.waitUntil("the split to halt", func() bool { return f.Printed(harness.Halted) > 0 })
+	refused(t, f.Cluster, "split", "backup", filepath.Join(t.TempDir(), "backup"), "--dir", onEdge)
+	command.Signal(syscall.SIGKILL)
+	f.waitUntil("the cluster to lift the fence", func() bool { _, err := client.Put(patient(t), sales+"late", "v"); return err == nil })
+	if table := run(t, f.Cluster, "status", "--dir", onEdge); strings.Contains(table, "An upgrade is under way") {
+		t.Error("the new shard passes for one that awaits `finalize`:\n", table)
 	}
-	knownbug.Shows(t, "An interrupted split blocks backups", err)
+
+	saved, archive := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "archive")
+	run(t, f.Cluster, "backup", saved, "--dir", onEdge)
+	follower := f.Spawn(f.Executable, "backup", "--follow", archive, "--dir", onEdge)
+	f.waitUntil("the archive to be whole", func() bool { _, err := f.Run("verify", archive); return err == nil })
+	follower.Signal(syscall.SIGKILL)
+	f.wipe(all...)
+	for _, name := range all {
+		f.start(name, "--restore", saved)
+	}
+	f.waitReadyOn("edge", 1)
+	expect(t, client, sales+"early", "v")
+	run(t, f.Cluster, "split", sales, "sales", "--dir", onEdge)
+	expect(t, client, sales+"late", "v")
+	_, err = client.Revoke(patient(t), lease.ID)
+	if check(t, err); len(list(t, client, sales).Kvs) != 1 {
+		t.Error("a key has outlasted its lease")
+	}
+	expectKey()
 }
 
 func TestHealingPassesOverAMachineWhoseDataDiskHasGone(t *testing.T) {

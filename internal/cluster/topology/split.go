@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -185,6 +186,26 @@ func (c *Cluster) EndSplit() (*Cluster, error) {
 		s.Shards[slices.IndexFunc(s.Shards, shardNamed(to.From.Name))].Prefixes = kept
 	}
 	return build(s, "", nil)
+}
+
+// WithoutSplit returns c as it was before it had a copying shard, or c itself if it has none.
+func (c *Cluster) WithoutSplit() (*Cluster, error) {
+	to := c.copying()
+	if to == nil {
+		return c, nil
+	}
+	f := c.file
+	f.Shards, f.Placement = slices.DeleteFunc(slices.Clone(f.Shards), shardNamed(to.Name)), maps.Clone(f.Placement)
+	f.Members, f.Moving = nil, moving{} // KeepingMembers brings them back
+	for i := range to.Wanted {
+		delete(f.Placement, replicaID(to.Name, i+1))
+	}
+	maps.DeleteFunc(f.Placement, func(name, _ string) bool { return strings.HasSuffix(name, "/"+to.Name) }) // the routers' ports for it
+	before, err := build(&source{file: f}, "", nil)
+	if err != nil {
+		return nil, err
+	}
+	return (Change{From: c, To: before}).KeepingMembers()
 }
 
 func (s *Shard) prefixesBut(taker *Shard) []string {

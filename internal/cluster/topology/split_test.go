@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -67,5 +68,20 @@ func TestASplitThatCannotBeMadeIsRefused(t *testing.T) {
 		if _, err := mustParse(t, splittable).BeginSplit(NewShard{Name: "moved", Prefix: prefix}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want an error with %q", prefix, err, want)
 		}
+	}
+}
+
+func TestAFileWithoutItsSplitIsAsBefore(t *testing.T) {
+	before := Default(DefaultPort)
+	begun, err := before.BeginSplit(NewShard{Name: "sales", Prefix: "/sales/"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	after, err := begun.WithoutSplit()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if after.Shard("sales") != nil || !slices.Equal(after.Addresses(), before.Addresses()) {
+		t.Errorf("it listens at %v, and did at %v", after.Addresses(), before.Addresses())
 	}
 }

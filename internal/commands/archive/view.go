@@ -79,7 +79,10 @@ func (f *follower) updateView(ctx context.Context) error {
 		return errors.Join(unusable, err)
 	case old != nil && !latest.Leads && client.Cluster.Generation <= old.client.Cluster.Generation:
 		return errors.Join(unusable, f.takeView(ctx, old.client, old.Setting)) // an earlier follower may have left out other keys
-	case slices.ContainsFunc(client.Cluster.Shards, func(s *topology.Shard) bool { return s.Split == topology.Copying }):
+	}
+	if client, err = client.BeforeSplit(latest); err != nil {
+		return err
+	} else if slices.ContainsFunc(client.Cluster.Shards, func(s *topology.Shard) bool { return s.Split == topology.Copying }) {
 		return errors.New("a shard is being split off")
 	}
 	now, err := backup.SettingOf(ctx, client, latest)

@@ -37,7 +37,12 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	defer func() { _ = draft.Close() }()
 	manifest := &draft.Manifest
 	manifest.Taken = time.Now().UTC().Truncate(time.Second)
-	if client, err = manifest.checkShards(ctx, client.AsRunning(ctx)); err != nil {
+	if client = client.AsRunning(ctx); client.Cluster.PendingCutover() != nil {
+		if client, err = client.BeforeSplit(client.Catalog().Latest(ctx)); err != nil {
+			return err
+		}
+	}
+	if client, err = manifest.checkShards(ctx, client); err != nil {
 		return err
 	}
 	for _, shard := range homesLast(client.Cluster) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -36,10 +37,11 @@ func (s ShardStatus) ClusterVersion() (n version.Number) {
 }
 
 // judgeProtocols finds the cluster's version, and marks the processes that an upgrade has left behind.
-func (s *Status) judgeProtocols() {
+// A group that is still copying has been founded in the first version, and takes up that of its source.
+func (s *Status) judgeProtocols(file *topology.Cluster) {
 	var highest version.Number
 	for _, group := range s.Shards {
-		if n := group.ClusterVersion(); n != 0 {
+		if n, shard := group.ClusterVersion(), file.Shard(group.Name); n != 0 && !shard.IsSpare() && shard.Split != topology.Copying {
 			s.ClusterVersion, highest = min(cmp.Or(s.ClusterVersion, n), n), max(highest, n)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/wire/pause"
@@ -35,14 +36,15 @@ type Client struct {
 	Cluster *topology.Cluster
 	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
 
-	probeEvery time.Duration
-	local      Local // nil if the client came from a cluster file
-	http       *http.Client
-	downAfter  time.Duration // how long Describe waits for a process
-	asking     chan struct{} // a slot for each process that it is waiting for
-	hung       *hangs
-	lineage    uint64
-	silent     map[string]bool // the machines that do not answer the catalog's leader
+	probeEvery   time.Duration
+	local        Local // nil if the client came from a cluster file
+	http         *http.Client
+	downAfter    time.Duration // how long Describe waits for a process
+	asking       chan struct{} // a slot for each process that it is waiting for
+	hung         *hangs
+	lineage      uint64
+	silent       map[string]bool    // the machines that do not answer the catalog's leader
+	restingSplit *catalog.Operation // see BeforeSplit
 }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If

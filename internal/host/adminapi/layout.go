@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -46,6 +47,19 @@ func (c *Client) CheckShards(ctx context.Context, except ...string) error {
 	return nil
 }
 
+// BeforeSplit returns a client that leaves out the new shard of a split whose command has gone, or else c. The old shard still has the keys.
+// CheckShards holds it to that: no fence may be up, and no command may have begun since, as that could have raised one meanwhile.
+func (c *Client) BeforeSplit(latest Supervisor) (*Client, error) {
+	operation := latest.State.Operation
+	before, err := c.Cluster.WithoutSplit()
+	if err != nil || before == c.Cluster || !latest.Leads || operation.Running() && operation.Kind == catalog.Hold {
+		return c, err
+	}
+	other := *c
+	other.Cluster, other.restingSplit = before, &operation
+	return &other, nil
+}
+
 // checkNoSplit asks the catalog, which has a split before any key moves.
 func (c *Client) checkNoSplit(ctx context.Context) error {
 	current, err := c.Current(ctx)
@@ -54,6 +68,7 @@ func (c *Client) checkNoSplit(ctx context.Context) error {
 	}
 	for _, shard := range current.Cluster.Shards {
 		switch known := c.Cluster.Shard(shard.Name); {
+		case shard.Split == topology.Copying && c.restingSplit != nil && c.Catalog().Latest(ctx).State.Operation.ID == c.restingSplit.ID:
 		case shard.Split == topology.Copying:
 			return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
 		case known == nil || known.Split != shard.Split:

@@ -197,7 +197,7 @@ func (c *Client) describeProcesses(ctx context.Context) (Status, map[string]Supe
 	}
 	asking.Wait()
 	status.judgeMachines(stores)
-	status.judgeProtocols()
+	status.judgeProtocols(c.Cluster)
 	status.Shards = joinStripes(c.Cluster, status.Shards)
 	return status, stores
 }
