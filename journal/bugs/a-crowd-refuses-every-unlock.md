@@ -16,3 +16,5 @@
 Now only 8 calls of a connection take their places in one shard's lines at a time, each for at most 2 s. The rest wait, and have written nothing.
 In one run on three cores, 18 of 18 calls then succeeded, the slowest in 1.7 s. Another client had 92 of 2,041 plain calls refused, and none before.
 `TestACrowdWaitsOnlyBehindItself` covers the rule alone, since the outage depends on the speed of the cores. One connection's rate of Lock calls may be lower. We did not measure it.
+
+A tester then found that 60 calls at a line that could not be read kept the turns from their connection's other locks. A turn now ends with the first read, even if that fails: `TestACallThatMustRepeatAStepKeepsNoTurn`.

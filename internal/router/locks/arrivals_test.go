@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 func TestACrowdWaitsOnlyBehindItself(t *testing.T) {
@@ -34,6 +36,22 @@ func TestACrowdWaitsOnlyBehindItself(t *testing.T) {
 		}
 		if len(a.doors) > 0 {
 			t.Error("it remembers connections that have no call")
+		}
+	})
+}
+
+func TestACallThatMustRepeatAStepKeepsNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hasTurn, tries := true, 0
+		c := &call{stopping: t.Context(), arrived: func() { hasTurn = false }}
+		err := c.persist(t.Context(), func() error {
+			if tries++; hasTurn && tries < 9 {
+				return rpctypes.ErrGRPCNoLeader
+			}
+			return nil
+		})
+		if err != nil || tries != 2 {
+			t.Errorf("it kept its turn for %d tries: %v", tries, err)
 		}
 	})
 }

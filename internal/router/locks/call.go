@@ -31,6 +31,7 @@ type call struct {
 	stream   *rpc.Stream
 	request  etcdwire.Message
 	name     string // by which the port knows its steps
+	arrived  func() // ends its turn among the arrivals, if it has one
 	joined   bool   // it has put a key in a line, so only takeTurn may refuse it
 }
 
@@ -53,7 +54,7 @@ func (c *call) cleaningUp() context.Context {
 func (c *call) persist(ctx context.Context, step func() error) error {
 	for {
 		err := step()
-		switch {
+		switch c.arrived(); {
 		case status.Code(err) != codes.Unavailable && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 			return err
 		case c.stopping.Err() != nil:

@@ -77,6 +77,7 @@ func (c *call) takeTurn(value []byte) (*place, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.arrived = arrived
 	defer arrived()
 	defer time.AfterFunc(longestTurn, arrived).Stop()
 	p, err := c.join(l, value)
@@ -84,7 +85,7 @@ func (c *call) takeTurn(value []byte) (*place, error) {
 		return nil, err
 	}
 	c.joined = true
-	err = cmp.Or(c.awaitFirst(l, p, arrived), c.stream.Context().Err())
+	err = cmp.Or(c.awaitFirst(l, p), c.stream.Context().Err())
 	if err != nil && !errors.Is(err, concurrency.ErrSessionExpired) && !c.withdraw(p) {
 		err = rpctypes.ErrGRPCTimeout // a refusal would say that nothing was written
 	}
@@ -110,8 +111,7 @@ func (c *call) join(l line, value []byte) (*place, error) {
 	return p, nil
 }
 
-// awaitFirst calls arrived before it waits for another client.
-func (c *call) awaitFirst(l line, p *place, arrived func()) error {
+func (c *call) awaitFirst(l line, p *place) error {
 	for {
 		found, err := c.look(l.upTo(p))
 		if err != nil {
@@ -127,7 +127,6 @@ func (c *call) awaitFirst(l line, p *place, arrived func()) error {
 			return c.writeAgain(p)
 		}
 		p.mayWithdraw = true
-		arrived()
 		err = c.follow(found.Kvs[own+1].Key, nil, found.Header.Revision, func(_ *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
 			return change.Type != mvccpb.Event_DELETE, nil
 		})

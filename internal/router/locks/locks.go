@@ -68,7 +68,7 @@ func Serve(stopping context.Context, port Port) error {
 			if !stream.Charge(callBytes + requestCopies*len(body)) {
 				return rpctypes.ErrGRPCRequestTooManyRequests
 			}
-			c := &call{port: port, conn: conn, arrivals: arriving, stopping: stopping, stream: stream}
+			c := &call{port: port, conn: conn, arrivals: arriving, arrived: func() {}, stopping: stopping, stream: stream}
 			if c.request, err = etcdwire.ParseMessage(body); err != nil {
 				return err
 			}
