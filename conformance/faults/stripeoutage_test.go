@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -22,6 +23,30 @@ func TestStripedShardGoesOnWithoutAPart(t *testing.T) {
 			play(t, layout{stripes: 2, rate: 20, long: true}, func(s *stage) { s.goesOnWithout(dead) })
 		})
 	}
+}
+
+// Some stripes may not have heard of the last put. A serializable list may then be stale, but only as a whole.
+func TestAListIsWholeJustAfterTheOrderingGroupDies(t *testing.T) {
+	play(t, layout{stripes: 2, rate: 20, long: true}, func(s *stage) {
+		const prefix = "/registry/leases/last/"
+		ctx, cancel := context.WithTimeout(s.t.Context(), 2*harness.Patience)
+		defer cancel()
+		client, order := s.Client(s.shard), s.groups()[s.stripes]
+		var revisions []int64
+		for i := range 8 {
+			put, err := client.Put(ctx, fmt.Sprint(prefix, i), "v")
+			s.must(err)
+			revisions = append(revisions, put.Header.Revision)
+		}
+		s.kill(order...)
+		got, err := client.Get(ctx, prefix, clientv3.WithSerializable(), clientv3.WithPrefix())
+		s.must(err)
+		want := slices.DeleteFunc(revisions, func(r int64) bool { return r > got.Header.Revision })
+		if !slices.EqualFunc(got.Kvs, want, func(kv *mvccpb.KeyValue, r int64) bool { return kv.ModRevision == r }) {
+			s.t.Errorf("the list at %d has %v, want the revisions %v", got.Header.Revision, got.Kvs, want)
+		}
+		s.start(order...)
+	})
 }
 
 func (s *stage) goesOnWithout(dead int) {

@@ -46,3 +46,12 @@ func TestAStallOfEveryDiskMovesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderWhoseDiskIsStuckHandsOverInAboutASecond(t *testing.T) {
+	eachBusyShard(t, func(w *world, stuck *machine, seed uint64) {
+		stuck.diskStalled++
+		if !w.runUntil(1200*time.Millisecond, func() bool { return w.leader() != nil && w.leader() != stuck }) {
+			t.Errorf("seed %d: it still leads", seed)
+		}
+	})
+}
