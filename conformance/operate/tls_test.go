@@ -186,7 +186,8 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 func TestARestoreKeepsTheBackupsProtection(t *testing.T) {
 	t.Parallel()
 	const layout, rules = "shards: [{name: default, replicas: 1}]\n", "admission: {rules: [{prefix: /hidden/, deny: true}]}\n"
-	c := harness.New(t, harness.Options{Config: layout + rules + "tls: {dir: certs}\n"})
+	strict := strings.Replace(rules, "]", ", {identity: mallory, deny: true}]", 1)
+	c := harness.New(t, harness.Options{Config: layout + strict + "tls: {dir: certs}\n"})
 	certs, backup := filepath.Join(filepath.Dir(c.ConfigFile), "certs"), filepath.Join(t.TempDir(), "backup")
 	run(t, c, "certs", "--config", c.ConfigFile, "--out", certs)
 	c.Up()
@@ -200,6 +201,8 @@ func TestARestoreKeepsTheBackupsProtection(t *testing.T) {
 	refused(t, c, "required TLS", restored.UpArgs()...)
 	write(t, restored.ConfigFile, layout+"tls: {dir: "+certs+"}\n")
 	refused(t, c, "this one would allow it", restored.UpArgs()...)
+	write(t, restored.ConfigFile, layout+"admission: {rules: [{deny: true}]}\ntls: {dir: "+certs+"}\n")
+	refused(t, c, `denied the admin ports for "mallory"`, restored.UpArgs()...)
 
 	restored.ConfigFile = filepath.Join(backup, "cluster.yaml")
 	restored.Up()

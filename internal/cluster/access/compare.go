@@ -82,7 +82,7 @@ func (c Config) And(other Config) Config {
 }
 
 func (c Config) addsNothingTo(other Config) bool {
-	return len(c.accessRules()) == len(c.Rules) && c.LiftedBy(other) == "" && c.LetInBy(other) == ""
+	return len(c.accessRules()) == len(c.Rules) && c.OpenedBy(other) == ""
 }
 
 // add appends a rule, unless an earlier one leaves it nothing to decide. Such a denial would still stop a range.
@@ -111,7 +111,7 @@ func (r Rule) within(bound Rule) (narrowed Rule, ok bool) {
 	if bound.Identity != "" && bound.Identity != narrowed.Identity || !strings.HasPrefix(narrowed.Prefix, min(r.Prefix, bound.Prefix)) {
 		return narrowed, false
 	}
-	if len(r.Verbs)+len(bound.Verbs) == 0 {
+	if len(r.Verbs)+len(bound.Verbs) == 0 && (r.shutsOut() || !narrowed.shutsOut()) {
 		return narrowed, true
 	}
 	for verb, name := range verbNames {
@@ -126,15 +126,22 @@ func (r Rule) within(bound Rule) (narrowed Rule, ok bool) {
 // ShutOut returns the identities that a rule denies with no other condition. They also lose the admin ports, to which no rule makes an exception.
 func (c Config) ShutOut() (names []string) {
 	for _, r := range c.Rules {
-		if r.Deny && r.Identity != "" && r.Prefix == "" && len(r.Verbs) == 0 {
+		if r.shutsOut() {
 			names = append(names, r.Identity)
 		}
 	}
 	return names
 }
 
-// LetInBy is LiftedBy for the admin ports.
-func (c Config) LetInBy(other Config) string {
+func (r Rule) shutsOut() bool {
+	return r.Deny && r.Identity != "" && r.Prefix == "" && len(r.Verbs) == 0
+}
+
+// OpenedBy is LiftedBy for the admin ports too.
+func (c Config) OpenedBy(other Config) string {
+	if lifted := c.LiftedBy(other); lifted != "" {
+		return lifted
+	}
 	for _, name := range c.ShutOut() {
 		if !slices.Contains(other.ShutOut(), name) {
 			return fmt.Sprintf("the admin ports for %q", name)

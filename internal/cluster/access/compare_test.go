@@ -3,6 +3,7 @@ package access
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -43,6 +44,18 @@ func TestJoinedRulesKeepTheLevelsAndFlowsOfBoth(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestJoinedRulesShutOutJustThoseThatEitherDoes(t *testing.T) {
+	names := func(all ...[]string) []string {
+		return slices.Compact(slices.Sorted(slices.Values(slices.Concat(all...))))
+	}
+	for range 10_000 {
+		a, b := random(), random()
+		if got, want := names(a.And(b).ShutOut()), names(a.ShutOut(), b.ShutOut()); !slices.Equal(got, want) {
+			t.Fatalf("%+v and %+v shut out %v, want %v", a, b, got, want)
 		}
 	}
 }

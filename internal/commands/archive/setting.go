@@ -82,7 +82,7 @@ func (c *choice) addDenials(ctx context.Context) error {
 	for _, at := range slices.Sorted(slices.Values(times)) {
 		for _, at := range []stamp{at, stampOf(at.time().Add(settingEvery + segmentEvery))} {
 			// The moment's own setting has been read, and damage to another does not bar it.
-			if _, then, err := c.settingAt(ctx, c.Storage, at); err == nil && then.Admission.LiftedBy(rules) != "" {
+			if _, then, err := c.settingAt(ctx, c.Storage, at); err == nil && then.Admission.OpenedBy(rules) != "" {
 				rules = rules.And(then.Admission)
 			}
 		}

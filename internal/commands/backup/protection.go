@@ -20,7 +20,7 @@ func checkProtection(dir string, cluster *topology.Cluster) error {
 		return err
 	}
 	const advice = "give --config a cluster file that has %[1]s, such as %[2]s; or, to do without, first delete %[1]s from that file"
-	switch lifted := rules.LiftedBy(cluster.Admission); {
+	switch lifted := rules.OpenedBy(cluster.Admission); {
 	case hadTLS && cluster.Machines[0].TLS == nil:
 		return fmt.Errorf("the backup's cluster required TLS, and this one would serve its data without: "+advice, "`tls`", name)
 	case lifted != "":

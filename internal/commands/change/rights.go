@@ -1,7 +1,6 @@
 package change
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,7 +50,7 @@ func (s *session) rulesInForce() access.Config {
 
 // checkDenials keeps another change from lifting a denial by the way.
 func (s *session) checkDenials(inForce access.Config, target *topology.Cluster, o ApplyOptions) error {
-	lifted := cmp.Or(inForce.LiftedBy(target.Admission), inForce.LetInBy(target.Admission))
+	lifted := inForce.OpenedBy(target.Admission)
 	if lifted == "" {
 		return nil
 	}
