@@ -48,9 +48,6 @@ func hostCommand() *cobra.Command {
 				return err
 			}
 			defer local.Stop()
-			if err := local.EndFirstStart(); err != nil {
-				return err
-			}
 			if listener != nil {
 				go local.ServeProbes(listener)
 			}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -135,6 +136,15 @@ func TestARestoreWithAFixedCommandLine(t *testing.T) {
 		dir := filepath.Join(f.Dir, name)
 		check(t, os.Rename(dir, dir+".aside"))
 		check(t, os.CopyFS(filepath.Join(dir, "restore"), os.DirFS(saved)))
+	}
+	for _, name := range all {
+		stopped := f.Spawn(append([]string{f.Executable}, f.args(name)...)...)
+		f.waitUntil("the restore to be nearly done", func() bool {
+			_, err := os.Stat(filepath.Join(f.Dir, name, "catalog.json"))
+			return err == nil
+		})
+		stopped.Signal(syscall.SIGTERM)
+		_ = stopped.Wait() // it fails unless it had started
 	}
 	f.startEach(all)
 	client = f.Dial(nil, f.waitReady().Endpoints...)

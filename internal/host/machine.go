@@ -170,7 +170,10 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if err := l.save(); err != nil {
 		return err
 	}
-	if err := cmp.Or(l.dir.endFounding(), ctx.Err()); err != nil {
+	if err := l.dir.endFounding(); err != nil {
+		return err
+	}
+	if err := cmp.Or(l.dir.endFirstStart(), ctx.Err()); err != nil {
 		return err
 	}
 	if o.Found == nil && !l.unconfirmed {
@@ -215,7 +218,7 @@ func (l *Local) resume(o MachineOptions, before *site) (err error) {
 	if l.cluster, err = before.cluster.WithTLSOf(l.own); err != nil {
 		return err
 	}
-	if denied := l.own.Admission.LiftedBy(l.cluster.Admission); denied != "" {
+	if denied := l.own.Admission.OpenedBy(l.cluster.Admission); denied != "" {
 		l.log.Error("this machine's own file has a denial that the cluster lacks, and it counts only once `keyspace apply` has made it", "file", o.Config, "denied", denied)
 	} else if edit, err := (topology.Change{From: l.cluster, To: l.own}).KeepingMembers(); !stale && (err != nil || !edit.SameLayout(l.cluster)) {
 		l.log.Warn("this machine runs as the catalog says, and an edit of its own file counts only once `keyspace apply` has made it", "file", o.Config)

@@ -40,14 +40,13 @@ func BackupToRestore(path string) (backup string, found bool) {
 	return backup, err == nil
 }
 
-// EndFirstStart removes the directory's initMark, and renames its restoreFolder, which may be the backup's only copy.
-func (l *Local) EndFirstStart() error {
-	home := l.home()
-	err := os.RemoveAll(home.path(initMark))
-	if backup, found := BackupToRestore(string(home)); found {
-		err = errors.Join(err, os.Rename(backup, home.path("restored-"+time.Now().UTC().Format("20060102T150405Z"))))
+// endFirstStart removes the directory's initMark, and renames its restoreFolder, which may be the backup's only copy.
+func (d dir) endFirstStart() error {
+	err := os.RemoveAll(d.path(initMark))
+	if backup, found := BackupToRestore(string(d)); found {
+		err = errors.Join(err, os.Rename(backup, d.path("restored-"+time.Now().UTC().Format("20060102T150405Z"))))
 	}
-	return errors.Join(err, disk.OS().SyncDir(string(home)))
+	return errors.Join(err, disk.OS().SyncDir(string(d)))
 }
 
 // probeTime is how long a process may take to say that it is ready.
