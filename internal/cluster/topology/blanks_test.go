@@ -59,3 +59,17 @@ func TestAMisspeltRuleIsRefusedUnlessItWasSaved(t *testing.T) {
 		}
 	}
 }
+
+func TestATagMakesARuleLiteralAndIsKept(t *testing.T) {
+	c, err := Parse([]byte("tls: {dir: certs}\nadmission: {rules: [{identity: !!str '*.example.com', prefix: !!str '/vault/{prod}/', deny: true}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := c.Encode()
+	if err == nil {
+		c, err = Parse(text)
+	}
+	if err != nil || c.Admission.Rules[0].Prefix != "/vault/{prod}/" || c.Admission.Rules[0].Identity != "*.example.com" {
+		t.Errorf("%v, of:\n%s", err, text)
+	}
+}

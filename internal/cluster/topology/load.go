@@ -107,7 +107,7 @@ func (l *Local) override(f *file) {
 
 // Encode returns a cluster file that loads as c from any directory, with its
 // ID and every process's place written out.
-func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
+func (c *Cluster) Encode() ([]byte, error) { return c.file.encode() }
 
 // EncodeWithRemoved is Encode for a file that also names the machines which have left.
 func (c *Cluster) EncodeWithRemoved(names []string) ([]byte, error) {
@@ -116,7 +116,7 @@ func (c *Cluster) EncodeWithRemoved(names []string) ([]byte, error) {
 	}
 	f := c.file
 	f.Removed = names
-	return encode(f)
+	return f.encode()
 }
 
 // ParseAdmission returns the checked admission section of a cluster file.

@@ -2,32 +2,69 @@ package topology
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"unicode"
+
+	"go.yaml.in/yaml/v3"
 
 	"example.com/keyspace.git/internal/cluster/access"
 )
 
-// checkSpelling refuses a rule that would match nothing which its writer meant. Names and prefixes are matched byte for byte.
-func (s *source) checkSpelling() error {
-	root := strings.Trim(cmp.Or(s.EtcdPrefix, DefaultEtcdPrefix), "/") + "/"
-	for i, rule := range s.Admission.Rules {
+// literalTag, before a rule's name or prefix, says that what looks like a slip is meant. It is YAML's own, so every release reads it.
+const literalTag = "!!str"
+
+// A slip is a name or prefix that would seem to match nothing which its writer meant. Those are matched byte for byte.
+type slip struct {
+	at   path
+	what string
+}
+
+func (f file) slips() (found []slip) {
+	root := strings.Trim(cmp.Or(f.EtcdPrefix, DefaultEtcdPrefix), "/") + "/"
+	for i, rule := range f.Admission.Rules {
 		at := path{"admission", "rules", i}
-		if slip := slipInPrefix(rule.Prefix, root); slip != "" {
-			return s.errorf(at.to("prefix"), "%s, so the prefix %+q would match no key that you mean", slip, rule.Prefix)
+		if why := slipInPrefix(rule.Prefix, root); why != "" {
+			found = append(found, slip{at.to("prefix"), fmt.Sprintf("%s, so the prefix %+q would match no key that you mean", why, rule.Prefix)})
 		}
-		if slip := slipInIdentity(rule); slip != "" {
-			return s.errorf(at.to("identity"), "%s, so the identity %+q would match no client that you mean", slip, rule.Identity)
+		if why := slipInIdentity(rule); why != "" {
+			found = append(found, slip{at.to("identity"), fmt.Sprintf("%s, so the identity %+q would match no client that you mean", why, rule.Identity)})
+		}
+	}
+	return found
+}
+
+func (s *source) checkSpelling() error {
+	for _, slip := range s.slips() {
+		if _, value := s.find(slip.at); value == nil || value.Style&yaml.TaggedStyle == 0 {
+			return s.errorf(slip.at, "%s. If you do mean just these characters, put %s before it", slip.what, literalTag)
 		}
 	}
 	return nil
 }
 
+// encode writes a file that checkSpelling accepts.
+func (f file) encode() ([]byte, error) {
+	slips := f.slips()
+	if len(slips) == 0 { // nodes are slow to make for a large cluster
+		return encode(f)
+	}
+	s := source{root: yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{{}}}}
+	if err := s.root.Content[0].Encode(f); err != nil {
+		return nil, err
+	}
+	for _, slip := range slips {
+		_, value := s.find(slip.at)
+		value.Style |= yaml.TaggedStyle
+	}
+	return encode(&s.root)
+}
+
 // slipInPrefix takes Kubernetes' prefix without its first slash.
 func slipInPrefix(prefix, root string) string {
-	switch slip := slipIn(prefix); {
-	case slip != "":
-		return slip
+	switch why := slipIn(prefix); {
+	case why != "":
+		return why
 	case strings.Contains(prefix, " ") || strings.Contains(prefix, "//"):
 		return "a prefix has no space or double slash"
 	case strings.HasPrefix(prefix+"/", root):
