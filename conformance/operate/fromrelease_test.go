@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -8,8 +9,11 @@ import (
 	"syscall"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -62,6 +66,47 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 		if said := read(t, name); strings.Contains(said, "is an old copy") || strings.Contains(said, "panic: ") {
 			t.Errorf("%s says:\n%s", name, said)
 		}
+	}
+}
+
+func TestTheLastReleasesBackupRestoresWithARuleThatLooksLikeAPattern(t *testing.T) {
+	t.Parallel()
+	const prefix = "/vault/{prod}/"
+	c := harness.New(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]\nadmission: {rules: [{prefix: '" + prefix + "', deny: true}]}"})
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Executable = harness.Release(t, harness.RollingRelease)
+	c.Up()
+	run(t, c, "backup", backup, "--dir", c.Dir)
+	c.Stop()
+
+	restored := harness.New(t, harness.Options{Config: read(t, c.ConfigFile), Args: []string{"--restore", backup}})
+	refused(t, restored, "put !!str before it", restored.UpArgs()...)
+	write(t, restored.ConfigFile, strings.Replace(read(t, restored.ConfigFile), "prefix: ", "prefix: !!str ", 1))
+	restored.Up()
+	if _, err := restored.Client("").Get(patient(t), prefix+"key"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("a denied get gave %v", err)
+	}
+}
+
+func TestAnExtractFromAfterFinalizingHasTheNewVersion(t *testing.T) {
+	t.Parallel()
+	config, archive := fmt.Sprintf(archivedLayout, 1), filepath.Join(t.TempDir(), "archive")
+	c := harness.New(t, harness.Options{Config: config})
+	this := c.Executable
+	c.Executable = harness.Release(t, harness.RollingRelease)
+	c.Up()
+	c.Stop()
+	c.Executable = this
+	c.Up()
+	c.Follow(archive)
+	before := c.AwaitArchived(archive)
+	c.AwaitArchived(archive)
+	run(t, c, "finalize", "--dir", c.Dir)
+	c.AwaitArchived(archive)
+	after := c.AwaitArchived(archive)
+	c.AwaitArchived(archive)
+	for moment, want := range map[string]version.Number{before: version.Oldest, after: version.Newest} {
+		restoreMoment(t, c, config, archive, "--time", moment).WaitFor(fmt.Sprint("version ", want), func(s adminapi.Status) bool { return s.ClusterVersion == want })
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // stateWithin bounds the wait for a backup to begin.
@@ -35,6 +36,8 @@ func Summarize(s state.Stats) StateSummary {
 type Mark struct {
 	History uint64 `json:"history"`
 	Index   uint64 `json:"index"`
+	// ClusterVersion is the one in force. A leader of version 9 does not say.
+	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 	// Revision, unless it is 0, is one at which the state must be readable.
 	Revision int64 `json:"-"`
 }
@@ -54,7 +57,7 @@ func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 			return errors.New("this replica does not lead")
 		}
 		s := c.status()
-		return json.NewEncoder(w).Encode(Mark{History: s.History, Index: s.Applied})
+		return json.NewEncoder(w).Encode(Mark{History: s.History, Index: s.Applied, ClusterVersion: s.ClusterVersion})
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
@@ -74,7 +77,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fmt.Errorf("history: %w", err)
 	}
-	if err := c.awaitMark(r.Context(), Mark{history, since, revision}, stateWithin); err != nil {
+	if err := c.awaitMark(r.Context(), Mark{History: history, Index: since, Revision: revision}, stateWithin); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)

@@ -102,11 +102,11 @@ func (s *source) mark(ctx context.Context, client *adminapi.Client, group *topol
 	return replica.Mark{}, fmt.Errorf("no leader answers: %w", errors.Join(slices.Collect(maps.Values(failures))...))
 }
 
-// moment returns one that has every write which was acknowledged before the call, and the name of its history.
-func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *topology.Shard, archived stamp) (m state.Moment, history uint64, err error) {
+// moment returns one that has every write which was acknowledged before the call, and the mark that covers those.
+func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *topology.Shard, archived stamp) (m state.Moment, _ replica.Mark, err error) {
 	request := replica.MomentRequest{Archived: int64(archived)}
 	if request.Mark, err = s.mark(ctx, client, shard); err != nil {
-		return m, 0, err
+		return m, request.Mark, err
 	}
 	err = s.try(shard, func(r *topology.Replica) error {
 		request.Cluster, request.Replica = client.Cluster.ID, r.ID
@@ -121,7 +121,7 @@ func (s *source) moment(ctx context.Context, client *adminapi.Client, shard *top
 		}
 		return err
 	})
-	return m, request.History, err
+	return m, request.Mark, err
 }
 
 // history lends use the answer to a request. Once that has begun, no other replica is asked.

@@ -15,7 +15,7 @@ import (
 // clusterVersion returns the highest that was in force in any shard, so that one which starts empty gets that too.
 // A file that cannot be read is reported by the machines that need it.
 func (m Manifest) clusterVersion(dir string) version.Number {
-	highest := version.First
+	highest := max(version.First, min(m.ClusterVersion, version.Newest))
 	for _, s := range m.Shards {
 		file, err := openFile(filepath.Join(dir, s.File()))
 		if err != nil {
