@@ -210,6 +210,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): So were those that changed after 5fccd61.
 - [the-manual-tried-afresh](the-manual-tried-afresh.md): A trial from the manual alone found that controllers must stop for a restore, and a dozen stumbles.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.
+- [ci-on-a-machine-that-lacks-its-cores](ci-on-a-machine-that-lacks-its-cores.md): Two tests measured wrongly, and others were starved.
 - [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md): Most rare failures were races in the system, and each suite in CI now has cores of its own.
 - [a-test-that-counted-a-repeated-put](a-test-that-counted-a-repeated-put.md): One test was wrong, and the store right.
 - [a-suspected-wrong-proclaimed-value](a-suspected-wrong-proclaimed-value.md): One suspected wrong value was not reproduced.
