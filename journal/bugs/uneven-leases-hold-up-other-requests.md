@@ -18,3 +18,6 @@ Sparing quiet callers altogether would not do, since 60,000 nodes that each ask 
 
 Starved cores still close the gate. On four crowded ones, where Leases took about 50 ms at the median with either gateway, the tester's gets took 39 and 74 ms, against 19 ms with 22ef8551.
 The writes that waited for the webhook took 1.3 and 2.6 s, against 1.0 s.
+
+The gate also holds a flood less tightly than before. With 400 callers of gets on those cores, Leases took 38 ms at the median and 92 ms at the p90, against 108 and 252 ms with 22ef8551, and a third fewer gets passed.
+Their p99 over the 25 s, which include the flood's start, was 345 ms against 414 ms. That is one run each.
