@@ -2,7 +2,9 @@ package migrate
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"os/signal"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +22,9 @@ import (
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
 func TestALostTerminalLeavesAStoreInService(t *testing.T) {
 	t.Parallel()
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup, which the command must not inherit
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+	}
 	cluster := start(t, "shards: [default]")
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
 	old, args := single(cluster.Dial(nil, endpoint)), []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
