@@ -404,6 +404,7 @@ func TestAWipedMachineRebuildsWhileAnotherIsDead(t *testing.T) {
 	f.wipe("a")
 	f.start("a")
 	f.waitUntil("a's replica", func() bool { return harness.Shard(f.statusOn("a"), "default").Replicas[0].Role != adminapi.RoleDown })
+	f.change("recover", "--catalog", "--accept-data-loss")
 	f.change("recover", "--shard", "default", "--accept-data-loss")
 	expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "saved")
 }

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // awaitReplicasOn waits until the default shard's replicas on some machines answer, as the first of those has them.
@@ -67,6 +65,14 @@ func (f *fleet) leaveOnlyTheCopyOnC() {
 func (f *fleet) recoverOnC(args ...string) {
 	f.t.Helper()
 	run(f.t, f.Cluster, append([]string{"recover", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c")}, args...)...)
+}
+
+// recoverBesideA checks that the default shard is not recovered by c's copy while a is silent, until the catalog is.
+func (f *fleet) recoverBesideA() {
+	f.t.Helper()
+	refused(f.t, f.Cluster, "do not answer (a)", "recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
+	f.recoverOnC("--catalog")
+	f.recoverOnC("--shard", "default")
 }
 
 // c misses the end of a change of stripes, and a is away for the recovery.
@@ -134,8 +140,10 @@ func TestARecoveryFromAnOldCatalogTakesNoStripesFromAnotherShard(t *testing.T) {
 			f.leaveOnlyTheCopyOnC()
 			if c.catalog {
 				f.recoverOnC("--catalog")
+				f.recoverOnC("--shard", "default")
+			} else {
+				refused(t, f.Cluster, "recover --catalog", "recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
 			}
-			f.recoverOnC("--shard", "default")
 			if f.start("a"); c.catalog {
 				f.waitUntil("a to have a later generation than was lost", func() bool { return f.fileOn("a").Generation > lost })
 				f.waitUntil("pods-1 to lead", func() bool {
@@ -152,7 +160,7 @@ func TestARecoveryFromAnOldCatalogTakesNoStripesFromAnotherShard(t *testing.T) {
 }
 
 // c misses a whole change of stripes, and nothing tells the recovery of that. a then returns with the later file.
-func TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst(t *testing.T) {
+func TestAMachineThatReturnsWithLaterStripesUndoesNoRecovery(t *testing.T) {
 	t.Parallel()
 	f, client := foundThree(t, "{name: default, stripes: 2}")
 	put(t, client, "old", "v")
@@ -166,14 +174,9 @@ func TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst(t *testing.T) {
 	check(t, err)
 	f.waitUntil("the change to end", func() bool { return len(f.fileOn("a").Default().Stripes) == 3 })
 	f.leaveOnlyTheCopyOnC()
-	f.recoverOnC("--shard", "default")
+	f.recoverBesideA()
 	put(t, client, "new", "v")
 	f.start("a")
-	for _, name := range []string{"b", "c"} {
-		f.waitUntil(name+" to hear of the change", func() bool { return len(f.fileOn(name).Default().Stripes) == 3 })
-	}
-	f.awaitReplicasOn("c", "a", "b")
-	f.recoverOnC("--shard", "default")
 	f.waitReadyOn("c", 1)
 	expect(t, client, "old", "v")
 	expect(t, client, "new", "v")
@@ -192,19 +195,12 @@ func TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites(t *testing.T) {
 	if out, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile); err == nil {
 		t.Fatal("the later file did not stop the recovery:", out)
 	}
-	f.recoverOnC("--shard", "default")
+	f.recoverBesideA()
 	put(t, client, "new", "v")
 	f.start("a")
-	for _, name := range []string{"b", "c"} {
-		f.waitUntil(name+" to hear of the change", func() bool { return len(f.fileOn(name).Default().Replicas) == 1 })
-	}
-	f.waitReady()
+	f.waitReadyOn("c", 1)
 	expect(t, client, "old", "v")
-	var lost error
-	if len(list(t, client, "new").Kvs) == 0 {
-		lost = errors.New("a write from after the recovery is gone")
-	}
-	knownbug.Shows(t, "a machine that returns with a shrunken shard undoes its recovery", lost)
+	expect(t, client, "new", "v")
 }
 
 // c takes the file of a split, and stops before the new shard's founders have met. The split ends without it.

@@ -76,10 +76,16 @@ func (l *Local) askAround(ctx context.Context, widely bool, claimant string) (he
 		addresses = sample(addresses, askedAtOnce)
 	}
 	answers := l.ask(ctx, append(addresses, claimant), before.State)
-	for _, a := range answers {
+	var behind string
+	for address, a := range answers {
 		if a.State.Revision > before.Revision && l.clerk.IsKin(&a.State) {
 			l.clerk.Take(&a.State)
+		} else if a.Leader == "" && a.State.Revision > 0 && a.State.Lineage == before.Lineage && a.State.Revision < before.FileRevision {
+			behind = address
 		}
+	}
+	if behind != "" { // its copy may lack this machine, and then it never asks
+		l.clerk.Offer(ctx, behind)
 	}
 	l.considerJoining(ctx, answers)
 	if after := l.clerk.Copy(); l.takeLatest(ctx) == nil {

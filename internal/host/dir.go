@@ -98,6 +98,7 @@ type site struct {
 	Lineage  catalog.Lineage `json:"lineage,omitzero"`
 	Revision uint64          `json:"revision,omitempty"`
 	Removed  []string        `json:"removed,omitempty"`
+	Leap     catalog.Leap    `json:"leap,omitzero"`
 
 	Source   source `json:"source,omitempty"`
 	Unbidden uint64 `json:"unbidden,omitempty"` // drawn by a new directory, and kept until its routers may start; see unbidden.go

@@ -197,7 +197,7 @@ func (s *site) needsNobody() bool {
 // resume goes on as the directory last ran. The machine's own file gives only its certificates, and any new name or address.
 func (l *Local) resume(o MachineOptions, before *site) (err error) {
 	self, former := l.own.Machine(o.Machine), before.cluster.Machine(before.Machines[0])
-	stale := l.own.Generation < before.cluster.Generation
+	stale := before.Leap.Outdates(before.cluster.Generation, l.own.Generation)
 	switch renamed := self.AdminAddress == former.AdminAddress && l.own.Machine(former.Name) == nil && !stale; {
 	case before.cluster.ID != l.own.ID:
 		return l.checkFits(before.cluster)

@@ -70,7 +70,7 @@ func (l *Local) isRenewable(s *site) bool {
 	name := l.clerk.Machine
 	self := own.Machine(name) // the file of a machine that has joined need not list it
 	return reflect.DeepEqual(own.TLSOf(name), l.own.TLSOf(name)) && checkCertificate(own.TLSOf(name)) == nil &&
-		(self == nil || self.AdminAddress == l.address || own.Generation < s.cluster.Generation)
+		(self == nil || self.AdminAddress == l.address || s.Leap.Outdates(s.cluster.Generation, own.Generation))
 }
 
 // takesBequests runs a program to ask. A busy machine may not start it in time, so it asks again.

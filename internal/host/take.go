@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -106,6 +107,7 @@ func (s site) after(to clerk.Copy, name string) *site {
 		s.Unbidden = 0
 	}
 	s.cluster, s.unconfirmed, s.Lineage, s.Revision, s.Removed = to.Cluster, false, to.Lineage, to.FileRevision, to.Removed
+	s.Leap = to.Leap
 	return &s
 }
 
@@ -133,7 +135,7 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	if err := next.setAsideEditions(&l.site); err != nil {
 		return err
 	}
-	if err := next.bringBackStripes(); err != nil {
+	if err := errors.Join(next.bringBackStripes(), next.bringBackLoners(&l.site)); err != nil {
 		return err
 	}
 	if err := next.foundNewGroups(unfounded); err != nil {

@@ -136,8 +136,9 @@ type Request struct {
 	Cap *quota.Cap `json:"cap,omitempty"`
 	// Brake is likewise set or released.
 	Brake *Brake `json:"brake,omitempty"`
-	// Revert is no operation either. Only a recovery asks for it.
+	// Revert and Reseat are no operations either. Only a recovery asks for them.
 	Revert *Reversion `json:"revert,omitempty"`
+	Reseat *Reseating `json:"reseat,omitempty"`
 }
 
 // Progress is what the leader has seen of the operation. A new leader begins it anew.
@@ -154,4 +155,10 @@ type Reversion struct {
 	Shard   string `json:"shard"`
 	Edition uint64 `json:"edition"`
 	File    string `json:"file,omitempty"` // an earlier cluster file that has those stripes, unless the shard had none
+}
+
+// A Reseating makes a member that the catalog has forgotten the only one of its group, at the place where its replica is wanted.
+type Reseating struct {
+	Group  string `json:"group"`
+	Member uint64 `json:"member"`
 }

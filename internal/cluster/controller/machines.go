@@ -51,9 +51,9 @@ func (r *round) keepCertificates() {
 	}
 }
 
-// unused returns the names that no member's certificate has, in order.
+// unused returns the names that no other member's certificate has, in order.
 func (r *round) unused(names []string) []string {
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
-		return slices.ContainsFunc(r.File.Machines, func(m *topology.Machine) bool { return r.Certificates[m.Name] == name })
+		return slices.ContainsFunc(r.File.Machines, func(m *topology.Machine) bool { return m.Name != name && r.Certificates[m.Name] == name })
 	})
 }

@@ -34,3 +34,19 @@ func TestARecoveryOfTheCatalogLowersNoGenerationAndReadmitsNobody(t *testing.T) 
 		}
 	}
 }
+
+func TestAnEditReadmitsNoRemovedMachineThatARecoveredCatalogLists(t *testing.T) {
+	file := topology.Default(topology.DefaultPort)
+	edit, err := file.WithAdmission(access.Config{Rules: []access.Rule{{Prefix: "/secret/", Deny: true}}}).Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	state := &catalog.State{Removed: []string{file.Machines[0].Name}}
+	next, err := controller.Grant(state, file, catalog.Request{Operation: catalog.Operation{ID: "1", Kind: catalog.Apply}, File: string(edit)}, time.Unix(1000, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(next.Removed, state.Removed) {
+		t.Errorf("it shuts out %v", next.Removed)
+	}
+}

@@ -26,6 +26,8 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return next, setBrake(&next.Healing, file, *request.Brake, now)
 	case request.Revert != nil:
 		return revert(next, file, *request.Revert)
+	case request.Reseat != nil:
+		return reseat(next, file, *request.Reseat)
 	case request.Rules != nil && request.Rules.Equal(file.Admission):
 		return nil, nil
 	case request.Rules != nil:
@@ -81,7 +83,9 @@ func withRequestedFile(next *catalog.State, from *topology.Cluster, text string,
 	case (topology.Change{From: from, To: first}).AdvancesSplit() && next.Operation.Kind != catalog.Hold:
 		return nil, errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	next.Departing, next.Removed = departing, absentFrom(target, next.Removed)
+	// A recovered catalog can still list a machine that it shuts out, so only adding one lets it in.
+	isAdded := func(name string) bool { return from.Machine(name) == nil && target.Machine(name) != nil }
+	next.Departing, next.Removed = departing, slices.DeleteFunc(slices.Clone(next.Removed), isAdded)
 	followMachines(next, from, first)
 	followOperator(&next.Healing, from, first)
 	// A restore may take the generation back. Its epoch is past any that the old cluster reached, so that cluster's files cannot pass for current.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
@@ -24,4 +25,17 @@ func revert(next *catalog.State, file *topology.Cluster, to catalog.Reversion) (
 	}
 	forgetDropped(next, reverted)
 	return next, setFile(next, reverted.WithGeneration(file.Generation+1))
+}
+
+// reseat is Grant for a Reseating.
+func reseat(next *catalog.State, file *topology.Cluster, to catalog.Reseating) (*catalog.State, error) {
+	group := file.Shard(to.Group)
+	if group == nil || len(group.Replicas) != 1 || roster.Seat(to.Member) != 1 {
+		return nil, fmt.Errorf("member %d cannot be the only replica of %q", to.Member, to.Group)
+	}
+	reseated, err := file.WithGroups(map[string][]roster.Member{to.Group: {{ID: to.Member, Place: group.Wanted[0]}}})
+	if err != nil {
+		return nil, err
+	}
+	return next, setFile(next, reseated)
 }

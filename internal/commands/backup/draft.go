@@ -103,7 +103,8 @@ type Setting struct {
 
 // SettingOf asks a running cluster for its Setting. latest has the catalog's latest copy, if any machine answers.
 func SettingOf(ctx context.Context, client *adminapi.Client, latest adminapi.Supervisor) (Setting, error) {
-	cluster := client.Cluster
+	// A recovery's leap must not make the operator's file older than the backup.
+	cluster := client.Cluster.WithGeneration(latest.State.Leap.Base(client.Cluster.Generation))
 	for _, shard := range cluster.Restriping() { // a restore has only the stripes that were saved
 		var err error
 		if cluster, err = cluster.WithOneEdition(shard.Name, false); err != nil {

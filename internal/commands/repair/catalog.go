@@ -77,6 +77,15 @@ func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss boo
 	if !acceptLoss {
 		return fmt.Errorf("%w: to restart the catalog from the copy on %s, see that the missing machines stay off, and repeat with --accept-data-loss", errUnconfirmed, best.Machine)
 	}
+	best, err := catalog.CopyOn(ctx, best)
+	if err != nil {
+		return err
+	}
+	for _, name := range withLaterCopies(supervisors, best.State) {
+		if supervisors[name], err = catalog.CopyOn(ctx, supervisors[name]); err != nil {
+			return err
+		}
+	}
 	lost, err := whatWasLost(client.Cluster, best.State, supervisors)
 	if err != nil {
 		return err
@@ -92,7 +101,44 @@ func restartCatalog(ctx context.Context, client *adminapi.Client, from adminapi.
 	if err := client.Post(ctx, from.Address, "/catalog/recover", lost, nil); err != nil {
 		return leader, err
 	}
-	return client.Catalog().Leader(ctx)
+	if leader, err = client.Catalog().Leader(ctx); err != nil || lost.Rules == nil {
+		return leader, err
+	}
+	if err := keepShut(ctx, client, leader.State, *lost); err != nil {
+		return leader, fmt.Errorf("the catalog has restarted, but lets in more than it did until you run `keyspace apply` with your latest cluster file: %w", err)
+	}
+	return leader, nil
+}
+
+// keepShut is for a supervisor of the last release, which restarts the catalog without what was lost, and takes rules only in a file.
+func keepShut(ctx context.Context, client *adminapi.Client, state catalog.State, lost catalog.Lost) error {
+	file, err := client.Cluster.ParseLater([]byte(state.File))
+	if err != nil {
+		return err
+	}
+	if lost.Rules.OpenedBy(file.Admission) != "" {
+		text, err := file.WithAdmission(lost.Rules.And(file.Admission)).Encode()
+		if err != nil {
+			return err
+		}
+		request := catalog.Request{Operation: adminapi.NewOperation(catalog.Apply, "apply"), File: string(text), Healed: state.Healing.Moves()}
+		if _, err := client.Catalog().Request(ctx, request); err != nil {
+			return err
+		}
+	}
+	if open := notShutOut(state, lost.Removed); len(open) > 0 {
+		return fmt.Errorf("%s is not shut out", adminapi.Abridge(open, false))
+	}
+	return nil
+}
+
+func notShutOut(state catalog.State, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(removed), func(name string) bool { return slices.Contains(state.Removed, name) })
+}
+
+// isLater reports whether the caller's file has an operator's change that a copy's lacks.
+func isLater(own, file *topology.Cluster, leap catalog.Leap) bool {
+	return own.Generation != file.Generation && own.Generation > leap.Base(file.Generation)
 }
 
 // whatWasLost gathers what the caller's file, and the machines with no seat, know of later revisions than a copy's.
@@ -106,7 +152,7 @@ func whatWasLost(own *topology.Cluster, survivor catalog.State, supervisors map[
 	if err != nil {
 		return nil, err
 	}
-	if own.Generation != file.Generation && own.Generation > survivor.Leap.Base(file.Generation) {
+	if isLater(own, file, survivor.Leap) {
 		note(own, own.Removed)
 	}
 	for _, name := range withLaterCopies(supervisors, survivor) {

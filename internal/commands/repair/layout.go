@@ -16,12 +16,17 @@ import (
 
 // A recovery takes a shard's members and stripes from the catalog. A copy with no quorum behind it may have missed a change, of any shard.
 //
-// Invariant: a shard's recovery never makes such a copy overrule a later one. It restarts the catalog only if every machine answers and none
-// has a later copy. Otherwise it leaves the catalog to the machines that return, and refuses if there is a sign that they would undo its work.
+// Invariant: a shard's recovery goes by such a copy only if every store answers, and nothing shows that the copy lacks a machine or a change.
+// Otherwise it takes `recover --catalog`, which is the operator's word that the copy overrules any that returns.
 
 // ByCatalog recovers a shard as the catalog has it, and returns the client that has that file.
 func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
 	latest := own.Catalog().Latest(ctx)
+	if latest.Leads {
+		if err := reseatMoved(ctx, own, name, acceptLoss, progress); err != nil {
+			return nil, err
+		}
+	}
 	current, err := own.Current(ctx)
 	if err != nil {
 		return nil, err
@@ -38,7 +43,7 @@ func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acc
 	if !needed && (err != nil || !acceptLoss) {
 		return current, err
 	}
-	isLast, doubt := vetCopy(ctx, own, latest.State, name)
+	doubt := vetCopy(ctx, own, latest.State, name)
 	if needed && doubt != nil {
 		if _, trouble := own.Catalog().Leader(ctx); trouble != nil {
 			return nil, doubt
@@ -47,12 +52,10 @@ func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acc
 	switch {
 	case !acceptLoss:
 		return nil, err
-	case isLast && IsCatalogLost(ctx, current):
-		leader, err := restartCatalog(ctx, own, latest, nil)
-		if err != nil {
+	case doubt == nil && IsCatalogLost(ctx, current):
+		if err := RecoverCatalog(ctx, own, true, progress); err != nil {
 			return nil, err
 		}
-		_, _ = fmt.Fprintf(progress, "%s leads the catalog: run `keyspace apply` with your latest cluster file\n", leader.Machine)
 	case !needed:
 		return current, nil
 	}
@@ -62,40 +65,56 @@ func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acc
 	return current, recoverShard(ctx, current, name, from, true, progress)
 }
 
-// vetCopy reports whether a copy of the catalog is known to be the last that is left. It refuses the copy if the machines that do not answer
-// may have taken a shard elsewhere. One machine is no majority of a shard, unless an operator has shrunk that, which the caller's file then shows.
-func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State, name string) (isLast bool, doubt error) {
+// vetCopy refuses a copy of the catalog if a later one may be left. One silent store is enough, since it and a wiped one were a majority.
+func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State, name string) error {
 	file, err := own.Cluster.ParseLater([]byte(state.File))
 	if err != nil {
-		return false, err
+		return err
 	}
-	machines, outdated := file.Machines, own.Cluster.Generation > file.Generation
+	machines, outdated := file.Machines, isLater(own.Cluster, file, state.Leap)
 	if outdated {
 		machines = slices.Concat(machines, own.Cluster.Machines)
 	}
 	supervisors := own.Patient().Supervisors(ctx, slices.Concat(file.Machines, own.Cluster.Machines))
 	if later := withLaterCopies(supervisors, state); len(later) > 0 {
-		return false, fmt.Errorf("%s has a later copy of the catalog, which the other machines have yet to take: try again", later[0])
+		return fmt.Errorf("%s has a later copy of the catalog, which the other machines have yet to take: try again", later[0])
 	}
-	var silent, stores []string
+	var silent []string
 	for _, m := range machines {
-		if _, answers := supervisors[m.Name]; answers || slices.Contains(silent, m.Name) {
-			continue
-		}
-		if silent = append(silent, m.Name); !m.RunsOnlyRouters() || slices.Contains(file.Stores(), m) {
-			stores = append(stores, m.Name)
+		counts := !m.RunsOnlyRouters() || slices.Contains(file.Stores(), m) || isInSplit(file, name)
+		if _, answers := supervisors[m.Name]; counts && !answers && !slices.Contains(silent, m.Name) {
+			silent = append(silent, m.Name)
 		}
 	}
-	if isInSplit(file, name) && len(silent) > 0 {
-		return false, errMayHaveMovedOn(silent)
+	switch {
+	case len(silent) > 0:
+		return errMayHaveMovedOn(silent)
+	case outdated && layoutOf(own.Cluster, name) != layoutOf(file, name):
+		return errCopyLacks("a change of the shard")
+	case outdated && own.Cluster.Admission.OpenedBy(file.Admission) != "":
+		return errCopyLacks("a denial")
+	case outdated && len(notShutOut(state, own.Cluster.Removed)) > 0:
+		return errCopyLacks("a machine's removal")
 	}
-	switch changed := outdated && layoutOf(own.Cluster, name) != layoutOf(file, name); {
-	case len(stores) > 1 || len(stores) == 1 && changed:
-		return false, errMayHaveMovedOn(stores)
-	case changed:
-		return false, errors.New("the catalog has no quorum, and its last copy lacks a change of the shard that your file has. Nothing was changed: first run `keyspace recover --catalog`")
+	if empty := findEmpty(ctx, own.AsRunning(ctx)); empty != nil {
+		return fmt.Errorf("the catalog has no quorum, and %s has no data where its last copy says, so it may have moved to a machine that was added later. "+
+			"Nothing was changed: start any such machine. If none is left, first run `keyspace recover --catalog`", empty.Name)
 	}
-	return len(silent) == 0 && !outdated, nil
+	return nil
+}
+
+// findEmpty returns a shard of which every replica answers that it has no log, or nil.
+func findEmpty(ctx context.Context, client *adminapi.Client) *topology.Shard {
+	for _, shard := range client.Cluster.Shards {
+		if shard.Whole == nil && shard.Split != topology.Copying && isEmpty(ctx, client, shard) {
+			return shard
+		}
+	}
+	return nil
+}
+
+func errCopyLacks(what string) error {
+	return fmt.Errorf("the catalog has no quorum, and its last copy lacks %s that your file has. Nothing was changed: first run `keyspace recover --catalog` with that file", what)
 }
 
 func errMayHaveMovedOn(silent []string) error {

@@ -103,3 +103,10 @@ func (c *Catalog) Vouch(ctx context.Context, m *topology.Machine) error {
 
 // Latest returns the supervisor that has the latest copy, without waiting for a leader.
 func (c *Catalog) Latest(ctx context.Context) Supervisor { return c.client.survey(ctx).best() }
+
+// CopyOn asks a supervisor again, for its whole copy. Client.Supervisors gives only the revisions.
+func (c *Catalog) CopyOn(ctx context.Context, s Supervisor) (Supervisor, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	return c.client.supervisorAt(ctx, s.Address, 0)
+}

@@ -1,6 +1,7 @@
 package clerk
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// serveRecover waits out a leader that has only just gone. The request has no body if no later copy can exist.
+// serveRecover waits out a leader that has only just gone. A command of the last release sends no body.
 func (c *Clerk) serveRecover(r *http.Request) (any, error) {
 	var lost *catalog.Lost
 	if r.ContentLength != 0 {
@@ -27,7 +28,7 @@ func (c *Clerk) serveRecover(r *http.Request) (any, error) {
 	return nil, c.Recover(lost)
 }
 
-// Recover rebuilds the catalog from this machine's copy. lost is nil if no later one can exist.
+// Recover rebuilds the catalog from this machine's copy. lost may be nil.
 func (c *Clerk) Recover(lost *catalog.Lost) (err error) {
 	c.do(func(now time.Duration) {
 		from := c.node.Latest()
@@ -44,4 +45,14 @@ func (c *Clerk) Recover(lost *catalog.Lost) (err error) {
 		}
 	})
 	return errors.Join(err, c.Save())
+}
+
+// Offer sends this machine's copy to one that has an earlier copy, and no leader to bring it a later.
+func (c *Clerk) Offer(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	own := c.Copy().State
+	offer := envelope{Cluster: c.Own.ID, Message: catalog.Message{Lineage: own.Lineage.ID, From: c.Machine, Revision: own.Revision, Committed: own}}
+	offer.Address = c.Address
+	_ = c.Client.Post(ctx, address, "/catalog/message", offer, nil) // it is offered again for as long as it is behind
 }

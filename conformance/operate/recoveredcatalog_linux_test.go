@@ -1,0 +1,128 @@
+package operate
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// loseAAndB leaves only c's copy of the catalog, and every machine of that answers. c must be stopped.
+func (f *fleet) loseAAndB() {
+	f.wipe("a", "b")
+	f.startEach([]string{"c", "a", "b"})
+	f.awaitReplicasOn("c", "a", "b")
+}
+
+// missAMoveToD has c miss that d is added, and gets the only replica of pods. d is then off.
+func missAMoveToD(t *testing.T) (*fleet, *clientv3.Client) {
+	f, client := foundThree(t, "{name: pods, replicas: 1}")
+	f.change("move-replica", "pods-1", "b")
+	f.change("check")
+	f.stop("c")
+	f.add("d")
+	f.change("apply")
+	f.change("move-replica", "pods-1", "d")
+	put(t, client, "/registry/pods/n/a", "v")
+	f.stop("d")
+	f.loseAAndB()
+	f.waitUntil("pods-1 to start on b", func() bool {
+		s := f.ownStatus(f.fileOn("c").Replica("pods-1"))
+		return s.ID != "" && !s.LogClosed
+	})
+	return f, client
+}
+
+func TestAShardsRecoveryForgetsNoMachineThatWasAdded(t *testing.T) {
+	t.Parallel()
+	f, client := missAMoveToD(t)
+	refused(t, f.Cluster, "pods has no data where", "recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
+	f.start("d")
+	for _, name := range []string{"a", "b", "c"} {
+		f.waitUntil(name+" to hear of d", func() bool { return f.fileOn(name).Machine("d") != nil })
+	}
+	f.recoverOnC("--shard", "default")
+	f.waitReadyOn("c", 2)
+	expect(t, client, "/registry/pods/n/a", "v")
+}
+
+func TestRecoverUsesTheLogOfAMachineThatTheCatalogForgot(t *testing.T) {
+	t.Parallel()
+	f, client := missAMoveToD(t)
+	f.change("recover", "--catalog", "--accept-data-loss")
+	f.recoverOnC("--shard", "default")
+	f.start("d")
+	f.waitUntil("d to run nothing", func() bool {
+		logs, err := f.admin().IdleLogs(patient(t), adminapi.Supervisor{Address: f.file().Machine("d").AdminAddress}, "pods")
+		return err == nil && len(logs) > 0
+	})
+	refused(t, f.Cluster, "places pods-1 on d", "recover", "--shard", "pods", "--accept-data-loss", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "no healthy majority", "apply", "--config", f.ConfigFile)
+	f.change("recover", "--shard", "pods", "--accept-data-loss")
+	f.waitReadyOn("c", 2)
+	expect(t, client, "/registry/pods/n/a", "v")
+}
+
+func TestARecoveryServesNothingThatTheCallersFileDenies(t *testing.T) {
+	t.Parallel()
+	f, _ := foundThree(t, "default")
+	f.change("check")
+	f.stop("c")
+	f.edit("\nmachines:\n", "\nadmission: {rules: [{prefix: /secret/, deny: true}]}\nmachines:\n")
+	f.push(f.file())
+	write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+	f.loseAAndB()
+	refused(t, f.Cluster, "lacks a denial", "recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+	f.change("recover", "--catalog", "--accept-data-loss")
+	f.change("recover", "--shard", "default", "--accept-data-loss")
+	if lifted := f.file().Admission.LiftedBy(f.fileOn("c").Admission); lifted != "" {
+		t.Error("the recovery lets in", lifted)
+	}
+}
+
+// leapOnce recovers the catalog, and leaves the operator's file at the generation from before that.
+func leapOnce(t *testing.T) *fleet {
+	f, _ := foundThree(t, "default")
+	f.change("check")
+	f.stop("c")
+	f.loseAAndB()
+	f.recoverOnC("--catalog")
+	f.recoverOnC("--shard", "default")
+	f.waitUntil("the catalog to have its voters", func() bool { return len(f.admin().Catalog().Latest(patient(t)).State.Voters) == 3 })
+	f.waitReady()
+	return f
+}
+
+func (f *fleet) expectBAtItsNewAddress() {
+	if at := harness.Find(f.waitReady(), "default-2").Admin; !strings.HasPrefix(at, "127.0.0.2:") {
+		f.t.Errorf("default-2 is at %s", at)
+	}
+}
+
+const addressOfB = `(name: b,?\s+address: 127.0.0.)1`
+
+func TestAMachineGetsANewAddressAfterTheCatalogIsRecovered(t *testing.T) {
+	t.Parallel()
+	f := leapOnce(t)
+	f.stop("b")
+	f.replace(addressOfB, "${1}2")
+	f.start("b")
+	f.change("apply", "--force")
+	f.expectBAtItsNewAddress()
+}
+
+func TestARestoreGoesByTheOperatorsFileAfterTheCatalogIsRecovered(t *testing.T) {
+	t.Parallel()
+	f, saved := leapOnce(t), filepath.Join(t.TempDir(), "backup")
+	f.change("backup", saved)
+	f.wipe("a", "b", "c")
+	f.replace(addressOfB, "${1}2")
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--restore", saved)
+	}
+	f.expectBAtItsNewAddress()
+}
