@@ -31,7 +31,7 @@ func TestATrialRestoreTakesNoMachineOfALiveCluster(t *testing.T) {
 		return regexp.MustCompile(`"lineage":\{.*?\}`).FindString(read(t, filepath.Join(f.Dir, "edge", "host.json")))
 	}
 	live := lineage()
-	f.restoreElsewhere(saved, stores)
+	trial := f.restoreElsewhere(saved, stores)
 	f.waitUntil("the trial to claim the routers", func() bool { return f.Printed("its own cluster may be alive") > 0 || lineage() != live })
 	expect(t, client, "key", "live")
 
@@ -42,9 +42,46 @@ func TestATrialRestoreTakesNoMachineOfALiveCluster(t *testing.T) {
 	resume()
 	expect(t, client, "key", "live")
 
-	f.stopEach(stores) // which makes it a real restore
-	f.waitUntil("the routers to join the restore", func() bool { return lineage() != live })
+	f.stopEach(stores)
+	time.Sleep(5*time.Second + 2*twoRoundsOfAsking) // as for a reboot, which outlasts the wait for stopped stores
+	f.startEach(stores)
+	if lineage() != live {
+		t.Fatal("the trial took the routers while their stores restarted")
+	}
+	expect(t, client, "key", "live")
+
+	f.stopEach(append(stores, "edge")) // the operator keeps the restore, and gives the machine a new directory
+	trial.start("edge")
 	expect(t, client, "key", "saved")
+}
+
+// kube-apiserver's compactor swaps its key by version. If that fails, it indexes the keys that it reads with no check.
+func TestACompactorThatRunsOnThroughARestore(t *testing.T) {
+	t.Parallel()
+	const key = "compact_rev_key"
+	f, saved, all := foundOneShard(t), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	f.change("backup", saved)
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), key, "0")
+	f.wipe(all...)
+	for _, name := range all {
+		f.start(name, "--restore", saved)
+	}
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	var reply *clientv3.TxnResponse
+	f.waitUntil("an answer to the compactor", func() bool {
+		var err error
+		reply, err = client.Txn(patient(t)).If(clientv3.Compare(clientv3.Version(key), "=", 2)).
+			Then(clientv3.OpPut(key, "7")).Else(clientv3.OpGet(key)).Commit()
+		return err == nil
+	})
+	if reply.Succeeded {
+		t.Fatal("the swap succeeded")
+	}
+	var missing error
+	if len(reply.Responses[0].GetResponseRange().GetKvs()) == 0 {
+		missing = errors.New("its compactor reads no key")
+	}
+	knownbug.Shows(t, "kube-apiserver panics if it runs on through a restore", missing)
 }
 
 func TestRoutersJoinARestoreThoughTheirOldStoresAreSilent(t *testing.T) {
@@ -55,6 +92,18 @@ func TestRoutersJoinARestoreThoughTheirOldStoresAreSilent(t *testing.T) {
 	f.change("backup", saved)
 	put(t, client, "key", "lost")
 	defer f.pauseMachines(stores...)()
+	f.restoreElsewhere(saved, stores).waitReady()
+	expect(t, client, "key", "saved")
+}
+
+func TestRoutersJoinARestoreThatBeganAfterTheirOldStoresStopped(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	saved, stores := filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	put(t, client, "key", "saved")
+	f.change("backup", saved)
+	put(t, client, "key", "lost")
+	f.stopEach(stores)
 	f.restoreElsewhere(saved, stores).waitReady()
 	expect(t, client, "key", "saved")
 }

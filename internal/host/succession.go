@@ -16,8 +16,8 @@ import (
 
 // A restore claims every machine in its file. It may be the cluster's successor, or only a trial beside a cluster that is alive.
 //
-// Invariant: a machine gives up its lineage only if one of that lineage's stores has gone over to the restore, most have been stopped,
-// or most have been silent ever since the restore first claimed it. Once it has seen both run, silence is no sign, since it may only be cut off.
+// Invariant: a machine gives up its lineage only if one of that lineage's stores has gone over to the restore, or most have been stopped or silent
+// ever since the restore first claimed it. Once it has seen both run, their absence is no sign, since they may only be cut off or rebooting.
 
 const (
 	// stoppedFor outlasts a restart of the stores by their service manager.
@@ -40,9 +40,12 @@ func (l *Local) checkEnded(ctx context.Context, j joiner, successor catalog.Line
 			}
 			return nil
 		}
+		if slices.Contains(j.site.Trials, successor.ID) {
+			return errStillAlive
+		}
 		stopped, silent := l.countAbsent(ctx, j.site.cluster, stores, all)
 		if 2*stopped <= len(stores) {
-			if ranAt = time.Now(); 2*(stopped+silent) <= len(stores) || slices.Contains(j.site.Trials, successor.ID) {
+			if ranAt = time.Now(); 2*(stopped+silent) <= len(stores) {
 				return errors.Join(errStillAlive, l.noteTrial(successor))
 			}
 		}
