@@ -22,6 +22,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -149,17 +150,19 @@ func (s *testShard) logger(name string) *slog.Logger {
 	return slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{ReplaceAttr: count})).With("in", name)
 }
 
-func (s *testShard) start(r *topology.Replica) {
+func (s *testShard) start(r *topology.Replica) { s.startFrom(s.cluster, r, s.disk(r).wrap) }
+
+func (s *testShard) startFrom(file *topology.Cluster, r *topology.Replica, wrap func(disk.FS) disk.FS) {
 	ctx, cancel := context.WithCancel(context.Background())
 	admin, metrics, stopped := http.NewServeMux(), prometheus.NewRegistry(), make(chan struct{})
 	dataDir, runDir := s.dataDir(r), s.dir
 	go func() {
 		defer close(stopped)
 		err := replica.RunOn(ctx, replica.Options{
-			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir,
+			Cluster: file, ID: r.ID, DataDir: dataDir, RunDir: runDir,
 			Share: func() replica.Share { return replica.Share{BudgetBytes: s.budget, HistoryBytes: 1 << 20} },
 			Log:   s.logger(r.ID), Admin: admin, Metrics: metrics,
-		}, s.disk(r).wrap)
+		}, wrap)
 		if err != nil {
 			s.t.Error(err)
 		}

@@ -1,0 +1,50 @@
+package mirror
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// One replica of the new stripe stops. Its peers go on until the shard has switched, and are then lost.
+func TestANewStripeOpensFromASurvivorThatStoppedMidCopy(t *testing.T) {
+	openFrom := func(stops func(shardapi.MirrorPlace) bool) error {
+		c := newChange(t)
+		c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("key")))
+		c.do(shardapi.OpNewEpoch, codec.AppendUint(nil, 1)) // drops the history, so the stripe must first copy keys
+		c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("later")))
+		c.do(shardapi.OpPlanEdition, edition.Append(nil))
+		opens := func() bool {
+			for range 20 {
+				if !c.round(stepBytes) {
+					return true
+				}
+			}
+			return false
+		}
+		for at := (shardapi.MirrorPlace{}); !stops(at); at, _ = c.stripe.Progress().Mirror() {
+			if !c.round(stepBytes) {
+				t.Fatal("it has opened before it stopped")
+			}
+		}
+		survivor := c.stripe
+		if c.stripe = state.NewMirror(edition, 0); !opens() {
+			t.Fatal("its peers do not open")
+		}
+		c.stripe.Close()
+		if c.stripe = survivor; !opens() {
+			return errors.New("it does not open")
+		}
+		return nil
+	}
+	if err := openFrom(func(at shardapi.MirrorPlace) bool { return at.Exact }); err != nil {
+		t.Fatal(err)
+	}
+	stuck := openFrom(func(at shardapi.MirrorPlace) bool { return len(at.Cursor) > 0 })
+	knownbug.Shows(t, "a new stripe whose survivor had not finished copying needs a restore", stuck)
+}
