@@ -2,12 +2,14 @@ package operate
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
@@ -125,4 +127,34 @@ func TestARestoreGoesByTheOperatorsFileAfterTheCatalogIsRecovered(t *testing.T) 
 		f.start(name, "--restore", saved)
 	}
 	f.expectBAtItsNewAddress()
+}
+
+func TestASplitWhoseEndTheCatalogForgotIsFinishedAgain(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "default")
+	put(t, client, sales+"a", "v")
+	begun, err := f.file().BeginSplit(topology.NewShard{Name: "sales", Prefix: sales})
+	check(t, err)
+	f.push(begun)
+	onC := filepath.Join(f.Dir, "c")
+	awaitBoth := func() {
+		f.waitUntil("every replica of both shards to be current", func() bool {
+			_, err := f.Run("check", "default", "sales", "--dir", onC)
+			return err == nil
+		})
+		f.waitUntil("the routers", func() bool {
+			return !slices.ContainsFunc(f.statusOn("c").Routers, func(r adminapi.RouterStatus) bool { return !r.Up })
+		})
+	}
+	awaitBoth()
+	f.stop("c")
+	run(t, f.Cluster, "split", sales, "sales", "--dir", filepath.Join(f.Dir, "a"))
+	put(t, client, "key", "v")
+	f.leaveOnlyTheCopyOnC()
+	f.recoverOnC("--catalog")
+	f.start("a")
+	awaitBoth()
+	run(t, f.Cluster, "split", sales, "sales", "--dir", onC)
+	expect(t, client, sales+"a", "v")
+	expect(t, client, "key", "v")
 }

@@ -33,6 +33,9 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	if err := s.addShard(ctx, n); err != nil {
 		return err
 	}
+	if err := s.recallCutover(ctx, s.cluster.Shard(n.Name)); err != nil {
+		return err
+	}
 	shard := s.cluster.Shard(n.Name)
 	if shard.Split == topology.Copying {
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
@@ -157,6 +160,23 @@ func (s *session) awaitMachines(ctx context.Context) error {
 			s.supervisors = s.client.Supervisors(ctx, s.cluster.Machines)
 		}
 		return err
+	})
+}
+
+// recallCutover ends a split in the file if both shards say that the keys have changed hands, which a recovered catalog can have forgotten.
+func (s *session) recallCutover(ctx context.Context, shard *topology.Shard) error {
+	if shard.Split != topology.Copying {
+		return nil
+	}
+	owns, err := s.client.Owns(ctx, shard.From, s.cluster.Ownership(shard))
+	if gaveUp := err == nil && !owns; !gaveUp { // the copy reports a shard that is down
+		return nil
+	}
+	return s.withMover(s.cluster, shard.Name, func(m *split.Mover) error {
+		if opened, err := m.HasOpened(ctx); !opened {
+			return err
+		}
+		return s.announceCutover(ctx)
 	})
 }
 

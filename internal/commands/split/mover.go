@@ -183,6 +183,12 @@ func (m *Mover) Settle(ctx context.Context) (cutOver bool, err error) {
 	return target.Load == shardapi.SplitLoad, err
 }
 
+// HasOpened reports whether a split has opened the new shard.
+func (m *Mover) HasOpened(ctx context.Context) (bool, error) {
+	target, err := m.target.MoveState(ctx)
+	return err == nil && !target.Loading && target.Load == shardapi.SplitLoad, err
+}
+
 // Reopen ends the load again, in a new shard that was recovered from a log before its opening. The Mover's own cluster file
 // must say that the split is done. If the old shard has not begun to give the keys up, they are first copied once more.
 func (m *Mover) Reopen(ctx context.Context, sourceOwns func(context.Context) (bool, error)) error {
