@@ -65,6 +65,9 @@ func TestATagMakesARuleLiteralAndIsKept(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if !c.SameLayout(c) {
+		t.Error("its layout differs from itself")
+	}
 	text, err := c.Encode()
 	if err == nil {
 		c, err = Parse(text)

@@ -201,6 +201,6 @@ func (c *Cluster) SameLayout(other *Cluster) bool {
 	theirs := other.file
 	theirs.Generation, theirs.TLS = c.file.Generation, c.file.TLS
 	a, errA := c.Encode()
-	b, errB := encode(theirs)
+	b, errB := theirs.encode()
 	return errA == nil && errB == nil && bytes.Equal(a, b)
 }
