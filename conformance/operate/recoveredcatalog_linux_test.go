@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // loseAAndB leaves only c's copy of the catalog, and every machine of that answers. c must be stopped.
@@ -67,6 +69,30 @@ func TestRecoverUsesTheLogOfAMachineThatTheCatalogForgot(t *testing.T) {
 	f.change("recover", "--shard", "pods", "--accept-data-loss")
 	f.waitReadyOn("c", 2)
 	expect(t, client, "/registry/pods/n/a", "v")
+}
+
+// c misses that d is added and gets one replica of three, so nothing that answers knows of d.
+func TestRecoverNoticesAnAddedMachineThatHasTheBestLog(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "default")
+	put(t, client, "old", "v")
+	f.change("check")
+	f.stop("c")
+	f.add("d")
+	f.change("apply")
+	f.change("move-replica", "default-3", "d")
+	put(t, client, "new", "v")
+	f.change("check")
+	f.stop("d")
+	f.loseAAndB()
+	f.recoverOnC("--shard", "default")
+	f.start("d")
+	expect(t, client, "old", "v")
+	var lost error
+	if len(list(t, client, "new").Kvs) == 0 {
+		lost = errors.New("a write that d has is gone")
+	}
+	knownbug.Shows(t, "a recovery overlooks a silent machine that its copy of the catalog lacks", lost)
 }
 
 func TestARecoveryServesNothingThatTheCallersFileDenies(t *testing.T) {
