@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -15,8 +16,13 @@ const wholeRevokes version.Number = 10
 // The home's lapses. A holder cannot know the outcome by itself, so its intent only becomes overdue.
 type intent struct {
 	name    uint64
-	until   time.Duration // on the shard's clock; 0 once it is overdue
-	settled chan struct{} // closed once reads see what came of it, or that it is overdue
+	until   time.Duration    // on the shard's clock; 0 once it is overdue
+	settled chan struct{}    // closed once reads see what came of it, or that it is overdue
+	metAt   func() time.Time // see UnsettledRevoke
+}
+
+func newIntent(name uint64, until time.Duration) intent {
+	return intent{name, until, make(chan struct{}), sync.OnceValue(time.Now)}
 }
 
 func (i intent) overdue() bool { return i.until == 0 }
@@ -41,7 +47,7 @@ func (ls *leases) intend(body []byte) shardapi.Code {
 	case taken:
 		return shardapi.LeaseSealed
 	default:
-		ls.intents[c.ID] = intent{c.Replaces, after(ls.clock, c.Left), make(chan struct{})}
+		ls.intents[c.ID] = newIntent(c.Replaces, after(ls.clock, c.Left))
 		ls.tellDoubt(c.ID)
 	}
 	return shardapi.OK
@@ -93,16 +99,24 @@ func (ls *leases) releaseReads() {
 	ls.settled = nil
 }
 
-// UnsettledRevokes returns a channel for each Revoke that may yet delete keys here without its client, which is closed once it has, or cannot, or is overdue.
-func (s *Store) UnsettledRevokes() (all []<-chan struct{}) {
+// An UnsettledRevoke may yet end a lease or part here without its client.
+type UnsettledRevoke struct {
+	Settled <-chan struct{} // closed once it has, or cannot, or is overdue
+	MetAt   time.Time       // by this replica's first read
+	Keyless bool            // it is sure to delete no key here
+}
+
+// UnsettledRevokes is for a read that has just arrived.
+func (s *Store) UnsettledRevokes() (all []UnsettledRevoke) {
 	if !s.stats.Load().LeaseChores.Due[shardapi.SettleIntents] {
 		return nil
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, i := range s.leases.intents {
+	knowsKeys := !s.closed && s.ordering.ledgers == nil
+	for id, i := range s.leases.intents {
 		if !i.overdue() {
-			all = append(all, i.settled)
+			all = append(all, UnsettledRevoke{i.settled, i.metAt(), knowsKeys && !s.db.HasKeyThat(id, func([]byte) bool { return true })})
 		}
 	}
 	return all

@@ -113,7 +113,7 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		return ok
 	case intentRecord:
 		id := r.Int()
-		ls.intents[id] = intent{r.Uint(), time.Duration(r.Int()), make(chan struct{})}
+		ls.intents[id] = newIntent(r.Uint(), time.Duration(r.Int()))
 	case expiredPartRecord, datedExpiredPartRecord:
 		ls.expired.readRecord(kind, r)
 	case listedPartRecord:
