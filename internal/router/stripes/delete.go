@@ -2,6 +2,7 @@ package stripes
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -33,11 +34,7 @@ func (c *Client) deleteAcross(w *session.Write) {
 	if latest := time.Now().Add(session.MaxWait); w.Deadline.IsZero() || w.Deadline.After(latest) {
 		d.asked.Deadline = latest
 	}
-	if d.op.PrevKV {
-		go d.submitIfItFits()
-	} else {
-		d.submit()
-	}
+	go d.checkThenSubmit()
 }
 
 // context lasts until the deletion's deadline.
@@ -45,10 +42,20 @@ func (d *deletion) context() (context.Context, context.CancelFunc) {
 	return context.WithDeadline(d.client.ctx, d.asked.Deadline)
 }
 
-func (d *deletion) submitIfItFits() {
+// checkThenSubmit asks what the ordering group cannot know: whether a key in the range is in doubt, and whether prev_kv fits.
+func (d *deletion) checkThenSubmit() {
 	ctx, cancel := d.context()
 	defer cancel()
-	if reply := d.client.measure(ctx, shardclient.Read{Linearizable: true}, etcdwire.Op{Key: d.op.Key, End: d.op.End}); reply.Code != shardapi.OK {
+	q, keys := shardclient.Read{Linearizable: true}, etcdwire.Op{Key: d.op.Key, End: d.op.End}
+	s := d.client.NextRound().settle(ctx)
+	reply := shardapi.Reply{Code: s.code}
+	if s.code == shardapi.OK && slices.Max(s.Terms) == 0 { // a frontier speaks for no stripe while any lease is in doubt
+		reply = d.client.presentOf(ctx, q, keys)
+	}
+	if reply.Code == shardapi.OK && d.op.PrevKV {
+		reply = d.client.measure(ctx, q, keys)
+	}
+	if reply.Code != shardapi.OK {
 		d.Caller.Done(shardapi.Reply{Code: reply.Code})
 		return
 	}

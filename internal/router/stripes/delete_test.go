@@ -14,14 +14,17 @@ import (
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
-// A stuckGroup takes every write, and answers no read.
+// A stuckGroup takes every write, and answers no read of keys.
 type stuckGroup struct{ Shard }
 
 func (stuckGroup) View() shardclient.View  { return shardclient.View{} }
 func (stuckGroup) Close()                  {}
 func (stuckGroup) Submit(w *session.Write) { w.Caller.Done(shardapi.Reply{Revision: 5}) }
 
-func (stuckGroup) Read(ctx context.Context, _ shardclient.Read) shardapi.Reply {
+func (stuckGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if q.Op == shardapi.OpFrontier && q.Linearizable {
+		return shardapi.Reply{Body: shardapi.Frontier{Last: []int64{4, 4}, Terms: []uint64{1, 1}}.Append(nil)}
+	}
 	<-ctx.Done()
 	return shardapi.Reply{Code: shardapi.Unknown}
 }

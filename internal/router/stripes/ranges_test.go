@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -54,5 +56,26 @@ func TestAListTakesItsRevisionAfterItsKeysAreSettled(t *testing.T) {
 	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
 	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list, Linearizable: true}); reply.Code != shardapi.OK || reply.Revision != 8 {
 		t.Errorf("got code %d at revision %d", reply.Code, reply.Revision)
+	}
+}
+
+// A stuckStripe has a key whose Revoke stays undecided. As an ordering group, it refuses writes for another reason.
+type stuckStripe struct{ doubtingStripe }
+
+func (stuckStripe) Submit(w *session.Write) { w.Caller.Done(shardapi.Reply{Code: shardapi.Refused}) }
+
+func (s stuckStripe) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if q.Linearizable && q.Op.AnswersWithPage() {
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	return s.doubtingStripe.Read(ctx, q)
+}
+
+func TestNoRangeDeleteIsSentOverAKeyInDoubt(t *testing.T) {
+	c := New(stuckStripe{}, []Shard{stuckStripe{}, stuckStripe{}}, noGap)
+	defer c.Close()
+	keys := etcdwire.AppendBytes(etcdwire.AppendBytes(nil, 1, []byte("a")), 2, []byte("b"))
+	if reply := c.Do(t.Context(), shardapi.OpDeleteRange, keys, admission.Ticket{}); reply.Code != shardapi.NoLeader {
+		t.Errorf("got code %d", reply.Code)
 	}
 }
