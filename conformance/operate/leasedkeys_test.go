@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const (
@@ -34,13 +36,7 @@ func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 
 func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
 	t.Parallel()
-	cluster := harness.New(t, harness.Options{Config: small})
-	this := cluster.Executable
-	cluster.Executable = harness.Release(t, harness.RollingRelease)
-	g := foundGateIn(t, cluster, guardedShards, aliceMayOnlyAdd)
-	g.stop("a")
-	cluster.Executable = this
-	g.open()
+	g := gateBeforeFinalize(t)
 	expectGuardedPuts(t, g)
 
 	alice := g.client(credentials(t, g.certs, "client-alice"))
@@ -54,6 +50,41 @@ func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
 			return err == nil
 		})
 	}
+}
+
+func TestAClientThatMayNotDeleteMovesNoNewKeyBeforeFinalize(t *testing.T) {
+	t.Parallel()
+	g := gateBeforeFinalize(t)
+	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
+	lease, err := alice.Grant(patient(t), 600)
+	check(t, err)
+	var moved error
+	for i := 0; i < 100 && moved == nil; i++ {
+		key := fmt.Sprint("/ledger/", i)
+		var moving sync.WaitGroup
+		moving.Go(func() {
+			if _, err := alice.Put(patient(t), key, "", clientv3.WithLease(lease.ID)); err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) {
+				t.Error(err)
+			}
+		})
+		put(t, owner, "/ledger/ahead", "") // which takes as long as the other's first attempt
+		put(t, owner, key, "paid")
+		if moving.Wait(); list(t, owner, key).Kvs[0].Lease != 0 {
+			moved = fmt.Errorf("%s is on the lease", key)
+		}
+	}
+	knownbug.MayShow(t, "Before finalize, a client that may not delete can move a key to its lease as the key is written", moved)
+}
+
+func gateBeforeFinalize(t *testing.T) gate {
+	cluster := harness.New(t, harness.Options{Config: small})
+	this := cluster.Executable
+	cluster.Executable = harness.Release(t, harness.RollingRelease)
+	g := foundGateIn(t, cluster, guardedShards, aliceMayOnlyAdd)
+	g.stop("a")
+	cluster.Executable = this
+	g.open()
+	return g
 }
 
 func expectGuardedPuts(t *testing.T, g gate) {
