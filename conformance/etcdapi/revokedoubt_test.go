@@ -126,3 +126,23 @@ func expectLeaseUnusable(t *testing.T, cluster *harness.Cluster, id clientv3.Lea
 	}
 	asking.Wait()
 }
+
+func TestARangeDeleteFindsNoKeyOfALeaseThatHasEnded(t *testing.T) {
+	cluster := startStripedEvents(t)
+	client := cluster.Client("")
+	for _, key := range keysByHolder {
+		for range 5 {
+			id := leaseWith(t, client, key)
+			revokeAndDie(t, cluster, id, true)
+			var deleted *clientv3.DeleteResponse
+			eventually(t, "the delete to be answered", func() bool {
+				var err error
+				deleted, err = client.Delete(within(t), key, clientv3.WithPrefix())
+				return err == nil
+			})
+			if deleted.Deleted > 0 {
+				t.Errorf("%s was deleted after its lease had ended", key)
+			}
+		}
+	}
+}

@@ -69,7 +69,7 @@ func renewalMayNeed(q question) bool {
 	if request.Parse(q.Op, q.Body) != nil {
 		return !q.Op.AnswersWithPage() && !slices.Contains(readsOfLeases, q.Op)
 	}
-	return !request.Ops[0].CountOnly && !slices.ContainsFunc(request.Spans(), func(s etcdwire.Span) bool { return len(s.End) > 0 })
+	return !request.Ops[0].CountOnly && !request.HasRange()
 }
 
 var readsOfLeases = []shardapi.Op{shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive, shardapi.OpLeaseLeases, shardapi.OpOwnLeases, shardapi.OpLeasesInParts}

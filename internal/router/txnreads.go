@@ -5,6 +5,7 @@ import (
 
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -17,6 +18,20 @@ import (
 func (w *write) readThenSend() {
 	const countOnly = 9
 	w.read(shardapi.OpRange, etcdwire.AppendInt(etcdwire.AppendBytes(nil, 1, w.claim.key), countOnly, 1))
+}
+
+func (w *write) hasHurriedRange() bool {
+	var request etcdwire.Request
+	return request.Parse(w.Op, w.Body) == nil && request.HasRange() && !request.HasWaited()
+}
+
+// awaitRevokesThenSend is for a range that has met a key in doubt. Merely repeating it could meet a new Revoke every time.
+func (w *write) awaitRevokesThenSend() {
+	if g := w.claim.guard; g != nil {
+		g.body = etcdwire.AfterWaiting(g.body)
+	}
+	w.Body, w.Put = etcdwire.AfterWaiting(w.Body), session.Put{}
+	w.readThenSend()
 }
 
 // failAgain repeats, as a read, a Txn whose compares have failed. If they now hold, it runs after all.

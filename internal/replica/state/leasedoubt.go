@@ -48,7 +48,7 @@ func (ls *leases) tellDoubts(l *ledger) {
 }
 
 // doubt returns 0 unless the request names a key that is in doubt, in any branch, and then the highest such seal.
-// A range has waited for the intents that came before it, so it heeds only the overdue. Later ones could follow each other for ever.
+// A range that has waited for the intents that came before it heeds only the overdue. Later ones could follow each other for ever.
 func (x *execution) doubt() (doubt int64) {
 	ls := &x.store.leases
 	if len(ls.intents)+len(ls.seals) == 0 {
@@ -65,11 +65,12 @@ func (x *execution) doubt() (doubt int64) {
 	if ranges == nil {
 		return doubt
 	}
+	hurried := x.hurried || x == &x.store.writer.run && !x.request.HasWaited()
 	named := func(key []byte) bool {
 		return slices.ContainsFunc(ranges, func(r shardapi.KeyRange) bool { return overlaps(etcdwire.Span{Key: key}, r) })
 	}
 	for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(ls.intents)), maps.Keys(ls.seals)) {
-		if seal := ls.sealOf(id); (seal == longInDoubt || seal == deciding && x.hurried) && seal > doubt && ls.db.HasKeyThat(id, named) {
+		if seal := ls.sealOf(id); (seal == longInDoubt || seal == deciding && hurried) && seal > doubt && ls.db.HasKeyThat(id, named) {
 			doubt = seal
 		}
 	}

@@ -187,3 +187,18 @@ func TestARangeIsHeldBackOnlyByAnOverdueIntent(t *testing.T) {
 		}
 	})
 }
+
+func TestARangeIsWrittenOverAKeyInDoubtOnlyAfterWaiting(t *testing.T) {
+	deletion := etcdwire.AppendBytes(etcdwire.AppendBytes(nil, 1, []byte{0}), 2, []byte{0})
+	for op, body := range map[shardapi.Op][]byte{shardapi.OpDeleteRange: deletion, shardapi.OpTxn: etcdwire.AppendBytes(nil, 2, etcdwire.AppendBytes(nil, 3, deletion))} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := withKeysInHolders(t)
+			holder := c.shards["x"]
+			listed, _ := c.peek("a", 1).PartIn("x")
+			c.runAlone(func(ctx context.Context) { holder.must(Shards(c.reach).intend(ctx, listed, 1<<62, time.Second)) })
+			if first, second := holder.run(op, body).Code, holder.run(op, etcdwire.AfterWaiting(body)).Code; first != shardapi.LeaseSealed || second != shardapi.OK {
+				t.Errorf("write %d got code %d, and %d after waiting", op, first, second)
+			}
+		})
+	}
+}

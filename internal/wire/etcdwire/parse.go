@@ -111,6 +111,8 @@ func (o *Op) parseDelete(body []byte) error {
 			o.End = f.data
 		case 3<<3 | varintField:
 			o.PrevKV = f.number != 0
+		case waitedField<<3 | varintField:
+			o.waited = true
 		}
 	}
 	return checkKeyed(&f, o.Key)
@@ -187,6 +189,8 @@ func (r *Request) parseTxn(at int, body []byte, room int) error {
 			}
 		} else if f.tag == loansField<<3|bytesField {
 			r.Ops[at].loans = f.data
+		} else if f.tag == waitedField<<3|varintField {
+			r.Ops[at].waited = true
 		}
 	}
 	if f.bad {

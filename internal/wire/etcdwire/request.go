@@ -54,6 +54,7 @@ type Op struct {
 	Value                            []byte
 	Packed                           bool // Value is in the form of package packing: see ParseCommand
 	Guarded                          bool // see WithGuards
+	waited                           bool // see AfterWaiting
 	Lease                            int64
 
 	Serializable, KeysOnly, CountOnly    bool
@@ -131,7 +132,7 @@ func (r *Request) Parse(op shardapi.Op, body []byte) error {
 		return ErrMalformed
 	case r.writesKeyTwice():
 		return rpctypes.ErrGRPCDuplicateKey
-	case len(body)-r.loanBytes() > MaxRequestBytes:
+	case len(body)-r.loanBytes()-r.waitedBytes() > MaxRequestBytes:
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil
