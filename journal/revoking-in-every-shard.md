@@ -34,6 +34,6 @@ Such a revision, or a watch's progress, may then come before the deletion. Only 
 - A Revoke is refused while a shard with a part is down or has the `CORRUPT` alarm, as at 5fccd61.
 - With parts it takes two more commits in turn, four more reads and two pings. Without, it takes one more serializable read. We did not measure the rate.
 - Writes and linearizable reads that name the lease or its keys wait for it, and fail while the home is down. That includes a list whose range has such a key.
-- Other linearizable reads of its shards wait until the intent is overdue, which takes about 3.5 s. In a critical shard, those of single keys wait 50 ms. Other writes do not wait.
+- Other linearizable reads of its shards wait until the intent is overdue, which takes about 3.5 s. [Some wait less, or not at all](bugs/a-stalled-revoke-held-other-reads.md). Other writes do not wait.
 - While a striped shard has an intent, each linearizable read goes to its stripe's leader, which asks the ordering group itself.
 - A client whose ping is over 2.5 s is refused. It could not finish a Revoke before either.
