@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -225,4 +226,60 @@ func TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing(t *testing.T) {
 		left = errors.New("the CronJob was left behind")
 	}
 	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides if the apiservers are not pods", left)
+}
+
+func TestAnImportReadsAnApiserversPodThoughTheMainEtcdHasOldKeys(t *testing.T) {
+	t.Parallel()
+	const flag, secrets = "--etcd-servers-overrides", "/secrets#https://a.example.internal.net:2379"
+	const ignored = "/leases#https://a:2379,events.k8s.io/events#https://a:2379,example.com/pods#https://a:2379"
+	cluster := start(t, small)
+	endpoint, other := startControlPlane(t, cluster, map[string]string{"secrets/shop/old": "x"}), cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/secrets/shop/new", "x"))(t)
+	words := func(field protowire.Number, words ...string) string {
+		var encoded []byte
+		for _, word := range words {
+			encoded = protowire.AppendString(protowire.AppendTag(encoded, field, protowire.BytesType), word)
+		}
+		return string(encoded)
+	}
+	const command, args = 3, 4 // a container's fields
+	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	for _, pod := range []string{
+		words(command, flag+"="+secrets),
+		words(command, flag, secrets),
+		words(args, flag, secrets),
+		words(args, "--etcd_servers_overrides", ignored+","+secrets),
+		words(command, "sh", "-c", "kube-apiserver "+flag+" \\\n '"+secrets+"'"),
+		`{"command":["` + flag + `","` + secrets + `"]}`,
+		words(args, flag, ignored, flag, secrets),
+	} {
+		must(cluster.Dial(nil, endpoint).Put(t.Context(), "/registry/pods/kube-system/kube-apiserver-a", pod))(t)
+		refuse(t, cluster, "keeps /secrets in another etcd", importing...)
+	}
+	succeed(t, cluster, append(importing, "--override", "/registry/secrets/="+other)...)
+}
+
+func TestAnImportRefusesKubeadmsControlPlaneWithoutItsPods(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, other := startControlPlane(t, cluster, map[string]string{"configmaps/kube-system/kubeadm-config": "x"}), cluster.StartEtcd(0)
+	must(cluster.Dial(nil, endpoint).Delete(t.Context(), "/registry/pods/", clientv3.WithPrefix()))(t)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/pods/kube-system/kube-apiserver-a", "--etcd-servers-overrides=/pods#"+other))(t)
+	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	refuse(t, cluster, "the Pods are in an etcd that would be left behind", importing...)
+	succeed(t, cluster, append(importing, "--override", "/registry/pods/="+other)...)
+}
+
+func TestAnImportRefusesAWrongFlagThatHidesTheApiserversPods(t *testing.T) {
+	t.Parallel()
+	const pod = "/registry/pods/kube-system/kube-apiserver-a"
+	cluster := start(t, small)
+	other := cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), pod, "--etcd-servers-overrides=/pods#"+other))(t)
+	succeed(t, cluster, "import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over")
+	var left error
+	if must(cluster.Client("").Get(t.Context(), pod))(t).Count == 0 {
+		left = errors.New("the Pods were left behind")
+	}
+	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides that leaves out the Pods", left)
 }

@@ -67,3 +67,16 @@ The named etcd and the command line are the same in both, so the command must do
 
 **An independent review.** The proof is sound for the inputs that the command has, and I found no further sign in etcd that a sound control plane could not also show.
 It does not show that no fix exists. The fix is to require a kubeconfig, and to compare the apiservers' count of each resource with the copy's; that changes the command for every user, and is not built.
+
+## What the pods showed, and the import missed
+
+**Found by** an independent tester, with a real kube-apiserver. A false `none` passed in three ways.
+
+- **An old key in the main etcd** was taken to mean that the apiserver ignores the item. A table of built-in groups and resources now overrules that. Dropping the sign altogether would refuse items that are really ignored, such as `/leases` and `events.k8s.io/events`, which the manual says to leave out.
+- **The flag as two arguments** was not found. It is now, in protobuf, JSON and a shell's script, and also with underscores or repeated.
+- **Overridden Pods** hide the apiservers' own. The import now refuses kubeadm's ConfigMap with Nodes and no Pod. Nodes with no Pod are no sign alone: our own rehearsal of a move is such a control plane.
+
+**Tests.** `TestAnImportReadsAnApiserversPodThoughTheMainEtcdHasOldKeys` and `TestAnImportRefusesKubeadmsControlPlaneWithoutItsPods` fail without it. **Cost.** Up to three more small reads, not measured.
+
+**Still open** for overridden Pods without kubeadm, as in the tester's case, or with old Pods in the main etcd, which then looks like a sound one (`TestAnImportRefusesAWrongFlagThatHidesTheApiserversPods`).
+By reading, also for an item like `apps/*`, and for a resource that the table lacks if it has old keys.

@@ -30,7 +30,7 @@ func (m *importer) checkNoneLeftOut(ctx context.Context) error {
 	if err := m.checkFlagIsCovered(ctx); err != nil {
 		return err
 	}
-	return cmp.Or(m.checkApiserversPods(ctx), m.checkNodesHaveLeases(ctx))
+	return cmp.Or(m.checkApiserversPods(ctx), m.checkNodesHaveLeases(ctx), m.checkNodesHavePods(ctx))
 }
 
 func (m *importer) checkFlagIsCovered(ctx context.Context) error {
