@@ -81,13 +81,14 @@ func TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes(t *testing.T) {
 	f.startEach([]string{"b", "c"})
 	order := shardclient.ForCommand(file, file.Default(), nil)
 	defer order.Close()
-	noteUntil := func(through int64, code shardapi.Code) {
-		note := shardapi.MirrorNote{Edition: lost.Edition, Stripe: lost.Stripe, Kept: -1, Through: through}
+	tellUntil := func(op shardapi.Op, body []byte, code shardapi.Code) {
 		f.waitUntil("the ordering group", func() bool {
-			return order.Do(patient(t), shardapi.OpNoteMirror, note.Append(nil), admission.Ticket{Level: admission.System, Cost: 1}).Code == code
+			return order.Do(patient(t), op, body, admission.Ticket{Level: admission.System, Cost: 1}).Code == code
 		})
 	}
-	noteUntil(0, shardapi.OK)
+	// The survivor's last note can arrive at any time. A fence around unused keys holds the switch as the alarm did, but lets writes in.
+	unused := shardapi.KeyRange{Start: []byte("/y/"), End: []byte("/z/")}
+	tellUntil(shardapi.OpFence, shardapi.Fence{Keys: unused, Level: shardapi.NoAccess}.Append(nil), shardapi.OK)
 	release()
 	var lease *clientv3.LeaseGrantResponse
 	var err error
@@ -95,7 +96,9 @@ func TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes(t *testing.T) {
 	f.waitUntil("the old stripes", func() bool { _, err = client.Get(patient(t), "/a/", clientv3.WithPrefix()); return err == nil })
 	stir(t, client, dice, lease.ID)
 	want, revision := liveKeys(t, client, "/a/")
-	noteUntil(revision, shardapi.Superseded) // as if the stripe had been level just before it was lost, so the shard switches
+	tellUntil(shardapi.OpFence, shardapi.Fence{Keys: unused, Level: shardapi.Open}.Append(nil), shardapi.OK)
+	level := shardapi.MirrorNote{Edition: lost.Edition, Stripe: lost.Stripe, Kept: -1, Through: revision}
+	tellUntil(shardapi.OpNoteMirror, level.Append(nil), shardapi.Superseded) // as if the stripe had been level just before it was lost, so the shard switches
 
 	f.change("recover", "--shard", "default", "--accept-data-loss")
 	f.change("apply")
