@@ -75,6 +75,20 @@ func (f *fleet) recoverBesideA() {
 	f.recoverOnC("--shard", "default")
 }
 
+// bringBackA starts a, and waits until it has given up its own file for the recovered one. Only then can it undo nothing more.
+func (f *fleet) bringBackA() {
+	f.t.Helper()
+	recovered := f.fileOn("c")
+	f.start("a")
+	f.waitUntil("a to take the recovered file", func() bool {
+		file := f.fileOn("a")
+		got, want := file.Default(), recovered.Default()
+		return file.Generation >= recovered.Generation && len(got.Stripes) == len(want.Stripes) && len(got.Replicas) == len(want.Replicas)
+	})
+	f.waitReadyOn("a", 1)
+	f.waitReadyOn("c", 1)
+}
+
 // c misses the end of a change of stripes, and a is away for the recovery.
 func TestAMachineThatReturnsDoesNotUndoARecovery(t *testing.T) {
 	t.Parallel()
@@ -176,8 +190,7 @@ func TestAMachineThatReturnsWithLaterStripesUndoesNoRecovery(t *testing.T) {
 	f.leaveOnlyTheCopyOnC()
 	f.recoverBesideA()
 	put(t, client, "new", "v")
-	f.start("a")
-	f.waitReadyOn("c", 1)
+	f.bringBackA()
 	expect(t, client, "old", "v")
 	expect(t, client, "new", "v")
 }
@@ -197,8 +210,7 @@ func TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites(t *testing.T) {
 	}
 	f.recoverBesideA()
 	put(t, client, "new", "v")
-	f.start("a")
-	f.waitReadyOn("c", 1)
+	f.bringBackA()
 	expect(t, client, "old", "v")
 	expect(t, client, "new", "v")
 }
