@@ -16,8 +16,6 @@ import (
 // The cooldown is how long the successor must have been healthy under this leader, so leadership does not
 // return to a machine while it is sick. The load itself may be what makes each leader look sick. So that
 // leadership does not then go round and round, each handover that waited for the cooldown doubles it for a while.
-// The load may also keep each leader from answering its routers. So a replica whose reigns they have
-// lately cut short keeps the next one longer.
 const (
 	cooldownTicks = 40
 	spreadFactor  = 30
@@ -25,10 +23,6 @@ const (
 	calmCooldowns = 2 * spreadFactor // with no handover, after which the doublings are forgotten
 
 	stallTicks = 10 // a leader that applies nothing for this long has stalled
-
-	settleTicks     = unreachedTicks + 2*heartbeatTicks // a new leader's news of routers may be from before it started
-	mostSettleTicks = 16 * settleTicks
-	shortReignTicks = 2 * cooldownTicks // beyond that time
 )
 
 type policy struct {
@@ -43,7 +37,6 @@ type policy struct {
 	handoverTo           uint64
 	handoverAt           int
 	retryAt              int // a handover holds writes, so one that failed is not repeated for routers before this
-	settle, settleUntil  int // how long a reign that begins before then lasts, whatever routers say
 }
 
 // A Placement says where leadership would be better than on this replica, were all replicas well.
@@ -75,9 +68,9 @@ func (p *policy) tickPolicy() {
 	switch illness := p.examiner.chartOf(p.id).illness; {
 	case illness != "" && p.examiner.stalled():
 		p.handOver(0, string(illness))
-	case p.reach.isUnreached(p.id) && p.now >= p.retryAt && p.now-p.electedAt > p.settleTime():
+	case p.reach.isUnreached(p.id) && p.now >= p.retryAt && p.now-p.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
 		if to := p.bestOf(p.members.voters, func(id uint64) bool { return !p.reach.isUnreached(id) && p.examiner.chartOf(id).illness == "" }); to != 0 {
-			p.handOverForRouters(to)
+			p.handOver(to, "routers cannot reach it, or it cannot reach its ordering group")
 		} else if p.reach.unreached().Has(p.id) {
 			if to := p.bestOf(p.members.voters, func(id uint64) bool { return !p.peers[id].unreached.Has(id) }); to != 0 {
 				p.handOver(to, "it can serve nobody")
@@ -93,25 +86,6 @@ func (p *policy) tickPolicy() {
 		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better), "to start with leaders spread over machines")
 	default:
 		p.handOverAfter(spreadFactor*p.cooldown(), p.examiner.near(p.Better), "to spread leaders over machines")
-	}
-}
-
-// settleTime returns for how long after its election this leader stays though routers cannot reach it.
-func (p *policy) settleTime() int {
-	if stranded := p.reach.unreached().Has(p.id); stranded || p.electedAt >= p.settleUntil || p.electedAt <= p.handoverAt {
-		return settleTicks
-	}
-	return p.settle
-}
-
-func (p *policy) handOverForRouters(to uint64) {
-	settle := p.settleTime()
-	if !p.handOver(to, "routers cannot reach it, or it cannot reach its ordering group") {
-		return
-	}
-	if p.settleUntil = 0; p.now-p.electedAt <= settle+shortReignTicks {
-		p.settle = min(2*settle, mostSettleTicks)
-		p.settleUntil = p.now + len(p.members.voters)*(p.settle+shortReignTicks) // by when a circle would be back here
 	}
 }
 
