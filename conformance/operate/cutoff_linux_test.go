@@ -12,11 +12,35 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/tenure"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	t.Parallel()
-	f := foundOneShard(t)
+	client := foundOneShard(t).denyBehindFirstRouter()
+	for woke := time.Now(); time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
+		check(t, checkHidden(t, client))
+	}
+}
+
+func TestARemovedMachineOfTheLastReleaseThatReachesNoOther(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.RollingRelease), "shards: [default]\n")
+	_, _, others := u.firstRouter()
+	u.install(u.Executable, others...)
+	u.change("restart")
+	u.waitReady()
+	client := u.denyBehindFirstRouter()
+	var served error
+	for woke := time.Now(); served == nil && time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
+		served = checkHidden(t, client)
+	}
+	knownbug.MayShow(t, "a cut-off router of an earlier release keeps its rules", served)
+}
+
+// denyBehindFirstRouter cuts that router's machine off, replaces it, and denies a key. It returns a client of the router.
+func (f *fleet) denyBehindFirstRouter() *clientv3.Client {
+	t := f.t
 	router, client, others := f.firstRouter()
 	f.add("d")
 	put(t, client, "/secret/a", "secret")
@@ -24,7 +48,7 @@ func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	removed := router.Machine.Name
 	running := f.statusOn(removed)
 	f.signalMachine(running, removed, syscall.SIGSTOP)
-	defer f.signalMachine(running, removed, syscall.SIGCONT)
+	t.Cleanup(func() { f.signalMachine(running, removed, syscall.SIGCONT) })
 	for _, name := range others { // which ends their connections to it, or the news would wait in one of its sockets
 		f.stop(name)
 		f.start(name)
@@ -40,10 +64,7 @@ func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 			check(t, syscall.Kill(p.PID, syscall.SIGCONT))
 		}
 	}
-
-	for woke := time.Now(); time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
-		check(t, checkHidden(t, client))
-	}
+	return client
 }
 
 func TestARoutersRulesHoldWhileItHearsALeaderOrMostSupervisors(t *testing.T) {
