@@ -44,11 +44,12 @@ func (l *Local) takeVitals(ctx context.Context) {
 			v.Trouble = "it cannot measure its data disk: " + err.Error()
 		}
 		for _, r := range now.site.ownReplicas() {
-			used, ailment := l.examine(ctx, r)
+			status, ailment := l.examine(ctx, r)
+			v.InForce = max(v.InForce, status.ClusterVersion)
 			if w := now.workers[r.ID]; ailment != "" && (w == nil || time.Since(w.began) > listenAfter) {
 				last[r.ID] = last[r.ID].followedBy(ailment, time.Now())
 			}
-			if v.UsedBytes[r.Shard.Name] = used; last[r.ID].counts(time.Now()) {
+			if v.UsedBytes[r.Shard.Name] = status.Access.UsedBytes; last[r.ID].counts(time.Now()) {
 				v.Ailing[r.ID] = last[r.ID].what
 			}
 		}
@@ -56,12 +57,11 @@ func (l *Local) takeVitals(ctx context.Context) {
 	}
 }
 
-func (l *Local) examine(ctx context.Context, r *topology.Replica) (usedBytes int64, ailment string) {
+func (l *Local) examine(ctx context.Context, r *topology.Replica) (status replica.Status, ailment string) {
 	ctx, cancel := context.WithTimeout(ctx, vitalsEvery)
 	defer cancel()
-	var status replica.Status
 	if l.client.Get(ctx, r.AdminAddress, "/status", &status) != nil {
-		return 0, "it does not answer its supervisor"
+		return replica.Status{}, "it does not answer its supervisor"
 	}
-	return status.Access.UsedBytes, status.Ailment()
+	return status, status.Ailment()
 }

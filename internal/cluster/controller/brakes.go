@@ -20,10 +20,15 @@ const pairWaits = 12
 
 // examine sorts the machines by how they are.
 func (h *healer) examine() {
+	for name, vitals := range h.Vitals {
+		if h.answers(name) {
+			h.inForce = max(h.inForce, vitals.InForce)
+		}
+	}
 	record := h.State.Healing
 	for _, m := range h.File.Machines {
 		switch name := m.Name; {
-		case h.answers(name) && len(h.Vitals[name].Ailing) == 0 && h.Vitals[name].Trouble == "":
+		case h.answers(name) && len(h.Vitals[name].Ailing) == 0 && h.troubleOf(name) == "":
 			h.sound[name] = true
 			h.steady[name] = h.lasted(condition{"sound", name}) >= h.wait/2<<min(record.Failures[name], mostDoublings)
 		case !h.isExpected(m):

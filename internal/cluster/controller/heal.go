@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Invariant: healing can waste a copy, but can lose nothing. All that it does is to change the placement, as `move-replica` would.
@@ -26,6 +27,10 @@ type Vitals struct {
 	Ailing map[string]string `json:"ailing,omitempty"`
 	// Trouble says why the machine can start no new process: it has lost its data disk, or cannot take the catalog's file.
 	Trouble string `json:"trouble,omitempty"`
+	// Speaks is the newest cluster version of the supervisor's build. One that speaks only the first does not say.
+	Speaks version.Number `json:"speaks,omitempty"`
+	// InForce is the highest cluster version of the machine's replicas.
+	InForce version.Number `json:"in_force,omitempty"`
 }
 
 // A RouterReport is what the catalog's leader and other voters have found at a router's address.
@@ -36,6 +41,8 @@ type healer struct {
 	*round
 	// A failure is acted on after wait. Any second opinion on it must have held for half of that.
 	wait time.Duration
+	// inForce is the highest cluster version on any machine that answers.
+	inForce version.Number
 
 	sound, steady  map[string]bool // a sound machine answers, and has no trouble and no ailing replica. A steady one has been so for its probation
 	silent, ailing []string        // the machines that may be part of a wider outage
@@ -71,8 +78,17 @@ func (r *round) heal() {
 	h.describeExiles()
 }
 
+// troubleOf says why a machine can start no process that would serve, or returns "".
+func (h *healer) troubleOf(machine string) string {
+	vitals := h.Vitals[machine]
+	if h.answers(machine) && max(vitals.Speaks, version.First) < h.inForce {
+		return fmt.Sprintf("its supervisor is too old for cluster version %d", h.inForce)
+	}
+	return vitals.Trouble
+}
+
 func (h *healer) healReplica(group *topology.Shard, id, machine string) {
-	contact, ailment := h.Contacts[machine], cmp.Or(h.Vitals[machine].Ailing[id], h.Vitals[machine].Trouble)
+	contact, ailment := h.Contacts[machine], cmp.Or(h.Vitals[machine].Ailing[id], h.troubleOf(machine))
 	if !contact.Down && ailment == "" || h.isBraked(machine, h.brake) || !contact.Down && h.isBraked(machine, h.ailingBrake) {
 		return
 	}
@@ -123,7 +139,7 @@ func (h *healer) healRouter(router *topology.Router) {
 // leaveTrouble moves a router that its machine cannot start.
 func (h *healer) leaveTrouble(router *topology.Router) (moved bool) {
 	machine := router.Machine.Name
-	trouble := h.Vitals[machine].Trouble
+	trouble := h.troubleOf(machine)
 	if trouble == "" || router.ForApiserver {
 		return false
 	}
@@ -141,7 +157,7 @@ func (h *healer) bringRouterHome(router *topology.Router) {
 	home := pins.Machine(router.ID)
 	h.Diagnosis.StandIns = append(h.Diagnosis.StandIns, router.ID)
 	h.note(catalog.Idle, "%s runs on %s until %s is back: if that is gone for good, give clients the endpoints that `keyspace kube-flags` prints, and drain it", router.ID, router.Machine.Name, home)
-	if !h.answers(home) || h.Vitals[home].Trouble != "" || h.isHeld(home) || h.isHeld(router.Machine.Name) || h.brake.phase == catalog.Held {
+	if !h.answers(home) || h.troubleOf(home) != "" || h.isHeld(home) || h.isHeld(router.Machine.Name) || h.brake.phase == catalog.Held {
 		return
 	}
 	switch report, known := h.router(router); {

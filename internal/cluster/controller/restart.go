@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -123,6 +124,7 @@ func (r *round) shorten(replica *topology.Replica) {
 }
 
 // spareReplica returns the one that may restart now, or nil. It leaves the leader to the end, so that leadership moves once.
+// One that is unwell goes first, since the group may be unable to spare any other until a restart has mended it.
 func (r *round) spareReplica(group *topology.Shard, due []*topology.Replica) *topology.Replica {
 	report, fresh := r.group(group.Name)
 	if slices.Contains(r.State.Moving, group.Name) {
@@ -132,7 +134,8 @@ func (r *round) spareReplica(group *topology.Shard, due []*topology.Replica) *to
 		return nil
 	}
 	next := slices.MinFunc(due, func(a, b *topology.Replica) int {
-		return count(a.RaftID == report.Leader) - count(b.RaftID == report.Leader)
+		return cmp.Or(count(a.RaftID == report.Leader)-count(b.RaftID == report.Leader),
+			count(report.Health[a.RaftID] == roster.Well)-count(report.Health[b.RaftID] == roster.Well))
 	})
 	voters, well, trouble := report.In(roster.Voter), 0, "its shard has no leader, and no majority"
 	for _, id := range voters {

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A world runs the real nodes and controller on a simulated clock, network and disks, so a seed replays it.
@@ -58,6 +59,7 @@ type machine struct {
 	hasClients    bool
 	frozen        bool // it cannot take a new file, and runs as it last did
 	renewable     bool // its supervisor has a new program
+	tooOld        bool // its build does not speak the version in force
 	refuses       bool // the catalog's messages, as it cannot save them
 	processes     map[string]*process
 	view          controller.World
@@ -343,6 +345,10 @@ func (w *world) vitals() map[string]controller.Vitals {
 				}
 			}
 		}
+		if v := all[m.name]; !m.tooOld {
+			v.Speaks, v.InForce = version.Newest, version.Newest
+			all[m.name] = v
+		}
 	}
 	return all
 }
@@ -373,7 +379,7 @@ func (m *machine) reportOfGroup(name string) roster.Report {
 	g, health := m.groups[name], map[uint64]roster.Health{}
 	for _, member := range g.Members {
 		home := m.machine(member.Machine)
-		if p := home.processes[fmt.Sprint(name, "-", roster.Seat(member.ID))]; m.side == home.side && !home.badDisk && p != nil && p.member == member.ID && m.now-p.began > loadTime {
+		if p := home.processes[fmt.Sprint(name, "-", roster.Seat(member.ID))]; m.side == home.side && !home.badDisk && !home.tooOld && p != nil && p.member == member.ID && m.now-p.began > loadTime {
 			health[member.ID] = roster.Well
 		}
 	}

@@ -41,7 +41,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	if target, err = (topology.Change{From: before, To: target, Dead: o.Healed.dead()}).Target(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
+	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkStartsFor(ctx, target)); err != nil {
 		return err
 	}
 	if err := s.review(ctx, target, o.Force); err != nil {

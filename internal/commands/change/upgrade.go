@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/replica"
@@ -148,6 +149,30 @@ func (c census) behind() ([]*process, error) {
 
 // checkOneProtocol passes if processes can be started and restarted one at a time.
 func (s *session) checkOneProtocol(ctx context.Context) error {
+	return s.checkStarts(ctx, func(*process) bool { return true })
+}
+
+// checkStartsFor is checkOneProtocol for a change. A machine on which that starts nothing may have missed `finalize`.
+func (s *session) checkStartsFor(ctx context.Context, target *topology.Cluster) error {
+	starting := map[string]bool{}
+	for _, p := range target.Processes() {
+		if !hasPlace(s.cluster, p) || host.NeedsRestart(s.cluster, target, p) {
+			starting[p.Machine.Name] = true
+		}
+	}
+	return s.checkStarts(ctx, func(p *process) bool {
+		return starting[p.Machine.Name] || p.report.OldSettings && hasPlace(target, p.Process)
+	})
+}
+
+// hasPlace reports whether a file has a process on the same machine.
+func hasPlace(file *topology.Cluster, p topology.Process) bool {
+	router := file.Router(p.ID)
+	return file.ReplicaOn(p.ID, p.Machine.Name) != nil || router != nil && router.Machine.Name == p.Machine.Name
+}
+
+// checkStarts requires a program of the version in force only on the machines of some processes.
+func (s *session) checkStarts(ctx context.Context, concerned func(*process) bool) error {
 	c, err := s.takeCensus(ctx)
 	if err != nil {
 		return err
@@ -161,7 +186,7 @@ func (s *session) checkOneProtocol(ctx context.Context) error {
 			"`keyspace restart --together` restarts them at once. Critical shards go first and are back in seconds; the others wait until they have read their data",
 			len(behind), behind[0].report.Build.Name(), c.installed.Name())
 	}
-	return c.checkInstalledSpeak(s.versionsInForce(ctx, c))
+	return checkInstalledSpeak(c.where(concerned), s.versionsInForce(ctx, c))
 }
 
 // versionsInForce names, for each cluster version, a replica that is at it.
@@ -176,9 +201,9 @@ func (s *session) versionsInForce(ctx context.Context, c census) map[version.Num
 	return found
 }
 
-func (c census) checkInstalledSpeak(inForce map[version.Number]string) error {
+func checkInstalledSpeak(processes []*process, inForce map[version.Number]string) error {
 	for n, id := range inForce {
-		for _, p := range c.processes {
+		for _, p := range processes {
 			step := "put the newer program back"
 			if n < p.report.Installed.Protocol {
 				step = "first run `keyspace finalize`"

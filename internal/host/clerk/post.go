@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 const messageTimeout = 3 * time.Second
@@ -97,6 +98,7 @@ func (c *Clerk) serveMessage(r *http.Request) (any, error) {
 func (c *Clerk) receive(e envelope) (answer receipt, err error) {
 	c.do(func(now time.Duration) {
 		answer.Vitals = c.ownVitals
+		answer.Vitals.Speaks = version.Newest // even before the first vitals are taken
 		if answer.Reply = c.node.Answer(now, e.Message); c.node.Leader(now) == e.From && !answer.Stranger {
 			c.leaderAddress = e.Address
 		}
