@@ -54,13 +54,13 @@ func (b *rulebook) probe(context.Context, *upstream.Server, schema.GroupResource
 	return nil
 }
 
-func (b *rulebook) readable(context.Context, string) bool { return !b.down.Load() }
+func (b *rulebook) unanswered(context.Context, string) bool { return b.down.Load() }
 
 // clearing starts a clearance for Events, and returns whether it clears one in the rulebook's namespace.
 func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
 		Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
-		APIServers: r.apiservers.Servers(), Probe: book.probe, Readable: book.readable, Log: r.options.Log,
+		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Log: r.options.Log,
 	}))
 	return func() bool {
 		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")
@@ -80,6 +80,34 @@ func TestTheLastRulesHoldWhileTheirShardIsDown(t *testing.T) {
 	book.cutOff.Store(true)
 	book.down.Store(false)
 	eventually(t, "none to be cleared once only the apiserver lacks the rules", func() bool { return !clears() })
+}
+
+func TestRulesThatAreRefusedGoStaleInAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		parameter string // of the requests that are refused
+		code      int
+	}{
+		"lists get 401":   {"limit", http.StatusUnauthorized},
+		"lists get 403":   {"limit", http.StatusForbidden},
+		"lists get 429":   {"limit", http.StatusTooManyRequests},
+		"the cache fails": {"resourceVersion", http.StatusInternalServerError},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			book := new(rulebook)
+			clears := before(t, func(w http.ResponseWriter, r *http.Request) {
+				if book.down.Load() && strings.HasSuffix(r.URL.Path, "/validatingwebhookconfigurations") && r.URL.Query().Has(c.parameter) {
+					w.WriteHeader(c.code)
+				} else {
+					book.serve(w, r)
+				}
+			}).clearing(book, clearance.None)
+			eventually(t, "a write to be cleared", clears)
+			book.down.Store(true)
+			eventually(t, "none to be cleared", func() bool { return !clears() })
+		})
+	}
 }
 
 func TestAnAPIServerThatHasTheRulesOutweighsAnOutage(t *testing.T) {

@@ -15,7 +15,7 @@ A consistent list that is silent for 250 ms is also repeated at the next apiserv
 | **Judge by the caches while nobody can do better** | Chosen. An apiserver judges a forwarded write by the same caches, so forwarding shut no door |
 
 **Limit.** If a partition cuts the gateway and all of its apiservers off from the rules, a rule that is added on the other side takes effect only when that heals, for direct and forwarded writes alike.
-Beside an etcd that holds the rules, or where the store denies it those keys, the gateway has only the apiservers to go by.
+Beside an etcd that holds the rules, or where the store denies it those keys, the gateway cannot tell an outage, and forwards. Our first version took both for one, which [opened a door](unreadable-rules-count-as-fresh.md).
 
 **Tests.** `TestTheLastRulesHoldWhileTheirShardIsDown` and `TestAnAPIServerThatHasTheRulesOutweighsAnOutage`.
 

@@ -70,9 +70,9 @@ type Options struct {
 	APIServers []*upstream.Server
 	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
 	Probe func(context.Context, *upstream.Server, schema.GroupResource) error
-	// Readable reports whether the gateway's own linearizable read of a resource, such as namespaces, is answered by the store that holds it.
-	Readable func(ctx context.Context, resource string) bool
-	Log      *slog.Logger
+	// Unanswered reports whether the store holds a resource, such as namespaces, yet neither serves nor denies the gateway's own linearizable read of it.
+	Unanswered func(ctx context.Context, resource string) bool
+	Log        *slog.Logger
 }
 
 // A Clearance is safe for concurrent use.

@@ -130,13 +130,8 @@ func (m *mirror[V]) follow(ctx context.Context, present witness) error {
 	return err
 }
 
-// followCache keeps the last rules in force through an outage. It visits the apiservers in turn, since any may have had the last change.
+// followCache reads the apiservers' caches through an outage. It visits them in turn, since any may have had the last change.
 func (m *mirror[V]) followCache(ctx context.Context, server *upstream.Server) error {
-	m.mu.Lock()
-	if m.current.fault() == nil {
-		m.current.learn(time.Now(), nil)
-	}
-	m.mu.Unlock()
 	m.inOutage = true
 	m.move(server, len(m.servers)-1)
 	return m.step(ctx, server, "?resourceVersion=0")

@@ -42,7 +42,7 @@ func followSource(ctx context.Context, o Options, at string) *source {
 	go func() {
 		for answered := time.Now(); pause.For(ctx, readEvery); {
 			reading, cancel := context.WithTimeout(ctx, downAfter)
-			if o.Readable(reading, path.Base(at)) {
+			if !o.Unanswered(reading, path.Base(at)) {
 				answered = time.Now()
 			}
 			cancel()
@@ -72,14 +72,16 @@ func (s *source) catchUp(ctx context.Context, servers ...*upstream.Server) (witn
 		answers <- answer{witness{server, version}, err}
 	}
 	go ask(servers[0])
+	refused := false
 	for repeats, due, failure := 0, time.Tick(repeatAfter), context.DeadlineExceeded; ; {
 		select {
 		case a := <-answers:
 			if failure = a.err; a.err == nil || a.server == servers[0] && notFound(a.err) {
 				return a.witness, a.err
 			}
+			refused = refused || refusal(a.err)
 		case <-due:
-			if repeats++; repeats > 1 && s.down.Load() {
+			if repeats++; repeats > 1 && !refused && s.down.Load() {
 				return witness{}, errOutage
 			}
 			if repeats <= mostRepeats {
@@ -89,6 +91,12 @@ func (s *source) catchUp(ctx context.Context, servers ...*upstream.Server) (witn
 			return witness{}, fmt.Errorf("the present rules cannot be read: %w", failure)
 		}
 	}
+}
+
+// refusal reports whether an apiserver turned the gateway away, which says nothing of its store.
+func refusal(err error) bool {
+	status, ok := errors.AsType[*upstream.StatusError](err)
+	return ok && status.Code < http.StatusInternalServerError && status.Code != http.StatusNotFound
 }
 
 // presentVersion makes a consistent list. An apiserver answers that once its cache of the resource has reached the store's version.

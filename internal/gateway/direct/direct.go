@@ -7,7 +7,9 @@ package direct
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -35,6 +37,8 @@ type Writer struct {
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
 	prefix    string       // of the apiservers' keys
+
+	holdsRules atomic.Bool // the store had the namespaces when it last answered
 }
 
 // A table is where one resource is stored.
@@ -63,17 +67,24 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	}
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
-	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Readable: d.readable, Log: log})
+	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Unanswered: d.unanswered, Log: log})
 	return d, err
 }
 
-// readable is false beside an etcd that has the namespaces, since this store's answers then say nothing of the rules.
-func (d *Writer) readable(ctx context.Context, resource string) bool {
-	answers := make(chan bool, 2)
-	d.unified.Read(ctx, d.prefix+resource+"/", func(_ store.Copy, err error) { answers <- err == nil })
-	d.unified.Peek(ctx, d.prefix+"namespaces/"+probeNamespace, func(found store.Copy, err error) { answers <- err != nil || found.Revision > 0 })
-	first, second := <-answers, <-answers
-	return first && second
+// unanswered is false beside an etcd that has the namespaces, since this store's silence then says nothing of the rules.
+func (d *Writer) unanswered(ctx context.Context, resource string) bool {
+	peeked := make(chan struct{})
+	d.unified.Peek(ctx, d.prefix+"namespaces/"+probeNamespace, func(found store.Copy, err error) {
+		if err == nil || errors.Is(err, store.ErrDenied) {
+			d.holdsRules.Store(found.Revision > 0)
+		}
+		close(peeked)
+	})
+	answer := make(chan error, 1)
+	d.unified.Read(ctx, d.prefix+resource+"/", func(_ store.Copy, err error) { answer <- err })
+	err := <-answer
+	<-peeked
+	return err != nil && !errors.Is(err, store.ErrDenied) && d.holdsRules.Load()
 }
 
 // Narrow is the finder's, for any GET. It needs the evidence for direct writes, which shows that the apiservers read their Events from this store.

@@ -31,6 +31,8 @@ var (
 	ErrBusy = errors.New("the shard is busy, or has no leader")
 	// ErrUnapplied stands for any other reason.
 	ErrUnapplied = errors.New("the shard did not take the call")
+	// ErrDenied is the ErrUnapplied of a caller that may not use the key.
+	ErrDenied = fmt.Errorf("%w: it denies the gateway", ErrUnapplied)
 
 	errNoTTLLease = fmt.Errorf("%w: its TTL lease is gone", ErrUnapplied)
 )
@@ -208,7 +210,9 @@ func errorOf(failure *status.Status) error {
 		return ErrBusy
 	case message == rpctypes.ErrLeaseNotFound.Error():
 		return errNoTTLLease
-	case message == rpctypes.ErrNoSpace.Error(), failure.Code() == codes.PermissionDenied, failure.Code() == codes.InvalidArgument, rpc.Unprocessed(failure):
+	case failure.Code() == codes.PermissionDenied:
+		return fmt.Errorf("%w: %s", ErrDenied, message)
+	case message == rpctypes.ErrNoSpace.Error(), failure.Code() == codes.InvalidArgument, rpc.Unprocessed(failure):
 		return fmt.Errorf("%w: %s", ErrUnapplied, message)
 	default:
 		return failure.Err()
