@@ -9,7 +9,7 @@ A false proof needs other traffic to keep step with pauses of random length, whi
 
 Our first version lost the objection to a wrong order of authorizers, which had rested on having no proof. `TestDirectChecksTheOperatorsWord` caught that. The contrast now also counts against a statement.
 
-**Limit.** An apiserver whose logged and unlogged requests both outnumber those 256 callers' gives no proof. If all do, writes are forwarded until a later count.
+**Limit.** An apiserver whose logged and unlogged requests both outnumber those 256 callers' gives no proof. If all do, writes are forwarded until a later count. If only some do, [their rules can be passed](a-busy-apiservers-audit-rule-is-passed.md).
 
 **Test.** `TestTheAuditPolicyOfABusyAPIServerIsTested`.
 

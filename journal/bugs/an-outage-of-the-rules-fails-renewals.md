@@ -17,6 +17,8 @@ A consistent list that is silent for 250 ms is also repeated at the next apiserv
 **Limit.** If a partition cuts the gateway and all of its apiservers off from the rules, a rule that is added on the other side takes effect only when that heals, for direct and forwarded writes alike.
 Beside an etcd that holds the rules, or where the store denies it those keys, the gateway cannot tell an outage, and forwards. Our first version took both for one, which [opened a door](unreadable-rules-count-as-fresh.md).
 
+This was [not enough](renewals-still-fail-in-an-outage-of-the-default-shard.md).
+
 **Tests.** `TestTheLastRulesHoldWhileTheirShardIsDown` and `TestAnAPIServerThatHasTheRulesOutweighsAnOutage`.
 
 **Cost.** 32 small reads of the store a second for each gateway. Not measured.

@@ -16,4 +16,4 @@ Stopping a namespace at its first overdue Event held for ten namespaces, and fai
 A gate now remembers a slow namespace for a minute, or until one of its Events is served in time. Those share 32 places, and each may hold as many as are left free, which replaces the limit of eight.
 96 more places are for namespaces that are not yet known to be slow. `TestSlowRequestsOfSeveralNamespacesLeaveSeatsForOthers` shows it.
 
-**Cost and limit.** The apiservers may hold 128 more Events for each gateway. It takes a seat for 500 ms to find each slow namespace, so others can be refused for some seconds when dozens turn slow at once.
+**Cost and limit.** The apiservers may hold 128 more Events for each gateway. It takes a seat for 500 ms to find each slow namespace, so others can be refused for some seconds when dozens turn slow at once. With a thousand, [they stay shut out](many-slow-namespaces-shut-a-quiet-one-out.md).

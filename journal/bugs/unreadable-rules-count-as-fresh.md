@@ -14,4 +14,5 @@ For all 30 s tried, the apiserver refused Events that the gateway stored. 22ef85
 **Test.** `TestRulesThatAreRefusedGoStaleInAnOutage` covers the last two. The first has no test of its own.
 
 **Cost.** An outage of the rules has writes forwarded after 5 s if the rules are in etcd, if the store denies them to the gateway, or if the apiservers refuse its lists.
-[Renewals can then fail](an-outage-of-the-rules-fails-renewals.md). Not measured.
+The last happens in any long outage: about 35 s in, the apiserver answered reads of its caches with 429, probably because it was rebuilding them. [Renewals then fail](renewals-still-fail-in-an-outage-of-the-default-shard.md).
+In a run of 40 s, none of 4,000 did. In one of 80 s, 1,805 of 8,000 got 429, against 1,788 with the gateway of 22ef8551. We did not make that run before the fix.
