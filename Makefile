@@ -80,9 +80,10 @@ test-long:
 test-machines:
 	cd conformance && $(TEST) ./faults -long -run Machines -exec 'unshare -rn'
 
-# The lease promise at its own 100 ms, through real apiservers. It needs 32 idle cores.
+# The lease promise at its own 100 ms, through real apiservers and at a router. It needs 32 idle cores.
 test-promise:
 	cd conformance/kubernetes && $(TEST) . -v -run 'TestPromise$$' -full
+	cd conformance && $(TEST) ./drill -v -run LeasesKeepTheirPromise -idle
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)
