@@ -27,3 +27,11 @@
 `TestPromise` still runs once, with the same load and limits. Excusing a failure when time is stolen would have hidden a real one too.
 
 CI's last lines repeated the first four lines of each failed test, which for a fault test are its first faults. They now leave those out, and keep the errors.
+
+## Checks that CI lacks
+
+CI now runs the drills `overload` and `events-no-quorum`, whose lease p99 was 7.7 and 12.5 ms. These three passed once by hand at about d53003a5, and are left out until CI itself passes steadily:
+
+- The simulation caught all 39 of its sabotages, in 69 minutes of CPU.
+- `TestMachinesFail` passed with `-real-cuts -impatient`, in 156 s.
+- `TestGatewaysRecord` passed with gateways that forward, in 123 s.

@@ -17,13 +17,15 @@ The changed shard was down. The advised `apply` made it healthy with 0 of 20 key
 
 A recovery of the catalog also kept the caller's denials in a second step, which an interruption skipped. It now takes them in the same revision, with those of any machine that has a later copy, and with the names of removed machines.
 
+[A later fix](recover-guesses-the-layout.md) replaced the choice, limits and cost below.
+
 **Not chosen.** Refusing every recovery without a catalog is safest, but adds a step to the commonest one: one machine of three dead, and one wiped.
 So the command refuses only on a sign that the shard has changed: two stores are silent, the caller's file has another layout for it, or the copy is from the middle of its split or change of stripes.
 
 **Left.** With no such sign, the silent machine can still return with a change of the recovered shard. If that is one of stripes, the shard is down until a second `recover`, which keeps the writes that followed the first.
-If the shard had been shrunk onto that machine, its copy serves again, and the recovered logs are set aside. Only the operator's later file can show that beforehand. `TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites` marks it.
+If the shard had been shrunk onto that machine, its copy serves again, and the recovered logs are set aside. Only the operator's later file can show that beforehand. `TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites` marked it, and now passes.
 
-**Tests.** `TestARecoveryFromAnOldCatalogTakesNoStripesFromAnotherShard`, `TestARecoveredCatalogDoesNotFoundASplitShardAgain`, `TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst`,
+**Tests.** `TestARecoveryFromAnOldCatalogTakesNoStripesFromAnotherShard`, `TestARecoveredCatalogDoesNotFoundASplitShardAgain`, `TestAMachineThatReturnsWithLaterStripesUndoesNoRecovery`,
 `TestFoundingAGroupDeletesNothingThatItFinds`, `TestARecoveryOfTheCatalogLowersNoGenerationAndReadmitsNobody`.
 The first caught two slips of mine: a nil map, and an edition that was read before the log had been replayed.
 
