@@ -51,7 +51,7 @@ test-conformance:
 test-operate:
 	cd conformance && $(TEST) -race ./operate
 
-# These keep every core busy for minutes, on simulated clocks. Beside them, tests on real clocks starve.
+# These can keep every core busy, on simulated clocks. Beside them, tests on real clocks starve.
 SIMULATIONS := internal/testkit/simulation internal/cluster/admission internal/cluster/controller
 test-simulations:
 	$(TEST) -race $(SIMULATIONS:%=./%)

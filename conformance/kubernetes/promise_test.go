@@ -59,7 +59,19 @@ func keyspaceBackend(t *testing.T, args ...string) backend {
 // TestPromise renews node Leases through real apiservers while Events flood
 // their shard, and then while that shard has no quorum.
 func TestPromise(t *testing.T) {
-	needKubernetes(t)
+	if needKubernetes(t); !*full {
+		playPromise(t)
+		return
+	}
+	var p99 time.Duration
+	harness.Timed(t, 15, func(t *testing.T) { p99 = playPromise(t) })
+	if p99 >= 100*time.Millisecond {
+		t.Errorf("lease updates were too slow, with a p99 of %v", p99)
+	}
+}
+
+// playPromise returns the lease p99 of the worse phase.
+func playPromise(t *testing.T) (p99 time.Duration) {
 	size := chosenLoad()
 	var store backend
 	switch *against {
@@ -81,15 +93,14 @@ func TestPromise(t *testing.T) {
 		if renewals.success() < 0.999 {
 			t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
 		}
-		if *full && renewals.p99() >= 100*time.Millisecond {
-			t.Error("lease updates were too slow")
-		}
+		p99 = max(p99, renewals.p99())
 	}
 	t.Run("EventFlood", phase)
 	store.loseQuorum()
 	size.eventWriters *= 32 // callers pile up behind a store that is slow to answer
 	t.Run("NoQuorum", phase)
 	expectNoNodeLost(t, plane)
+	return p99
 }
 
 func chosenLoad() load {
