@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // loseAAndB leaves only c's copy of the catalog, and every machine of that answers. c must be stopped.
@@ -60,11 +61,48 @@ func TestRecoverUsesTheLogOfAMachineThatTheCatalogForgot(t *testing.T) {
 	f.change("recover", "--catalog", "--accept-data-loss")
 	f.recoverOnC("--shard", "default")
 	f.start("d")
-	f.waitUntil("d to run nothing", func() bool {
-		logs, err := f.admin().IdleLogs(patient(t), adminapi.Supervisor{Address: f.file().Machine("d").AdminAddress}, "pods")
+	f.awaitIdlePodsOn("d")
+	refused(t, f.Cluster, "places pods-1 on d", "recover", "--shard", "pods", "--accept-data-loss", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "no healthy majority", "apply", "--config", f.ConfigFile)
+	f.change("recover", "--shard", "pods", "--accept-data-loss")
+	f.waitReadyOn("c", 2)
+	expect(t, client, "/registry/pods/n/a", "v")
+	if got := list(t, client, "/registry/pods/n/a"); got.Header.Revision>>shardapi.EpochShift <= got.Kvs[0].ModRevision>>shardapi.EpochShift {
+		t.Errorf("the recovery began no epoch: the revision is %d", got.Header.Revision)
+	}
+}
+
+func (f *fleet) awaitIdlePodsOn(name string) {
+	f.waitUntil(name+" to run nothing", func() bool {
+		logs, err := f.admin().IdleLogs(patient(f.t), adminapi.Supervisor{Address: f.file().Machine(name).AdminAddress}, "pods")
 		return err == nil && len(logs) > 0
 	})
-	refused(t, f.Cluster, "places pods-1 on d", "recover", "--shard", "pods", "--accept-data-loss", "--config", f.ConfigFile)
+}
+
+func TestRecoverUsesTheLogsOfAGrowthThatTheCatalogForgot(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "{name: pods, replicas: 1}")
+	f.change("move-replica", "pods-1", "b")
+	f.change("check")
+	f.stop("c")
+	f.add("d")
+	f.add("e")
+	f.change("apply")
+	f.edit("replicas: 1", "replicas: 3")
+	f.replace(`(?m)^( +)pods-1: b.*\n`, "${0}${1}pods-2: d\n${1}pods-3: e\n")
+	f.change("apply")
+	put(t, client, "/registry/pods/n/a", "v")
+	f.change("check", "pods")
+	f.stop("d")
+	f.stop("e")
+	f.loseAAndB()
+	f.change("recover", "--catalog", "--accept-data-loss")
+	f.recoverOnC("--shard", "default")
+	for _, name := range []string{"d", "e"} {
+		f.start(name)
+		f.awaitIdlePodsOn(name)
+	}
+	refused(t, f.Cluster, "places pods-2 on d and pods-3 on e", "recover", "--shard", "pods", "--accept-data-loss", "--config", f.ConfigFile)
 	refused(t, f.Cluster, "no healthy majority", "apply", "--config", f.ConfigFile)
 	f.change("recover", "--shard", "pods", "--accept-data-loss")
 	f.waitReadyOn("c", 2)

@@ -8,23 +8,26 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
-// A recovered catalog can have forgotten that a shard's only replica moved. The machine that it moved to then has the last log, and does not run it.
+// A recovered catalog can have forgotten that a replica moved. The machine that it moved to then has its log, and does not run it.
 
 // logsOf returns all the logs of a group in the site's directory. Of one member's that were set aside alike, the latest is last.
 func (s *site) logsOf(group string) (logs []adminapi.IdleLog, err error) {
 	for _, root := range []string{s.dir.path("moved"), s.dir.path("data")} {
 		entries, err := os.ReadDir(root)
-		if err != nil {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		for _, entry := range slices.DeleteFunc(entries, isDropped) {
 			folder := filepath.Join(root, entry.Name())
-			if owner, _ := s.ownerOf(folder); owner.Replica != 0 && owner.Shard == group {
+			if owner, _ := s.ownerOf(folder); owner.Replica != 0 && owner.Shard == group && !strings.HasPrefix(entry.Name(), keptPrefix) {
 				logs = append(logs, adminapi.IdleLog{Folder: folder, Member: owner.Replica})
 			}
 		}
@@ -38,11 +41,10 @@ func (l *Local) showIdleLogs(r *http.Request) (any, error) {
 	return slices.DeleteFunc(logs, func(log adminapi.IdleLog) bool { return now.workers[filepath.Base(log.Folder)] != nil }), err
 }
 
-// bringBackLoners returns its log to each member that the site's file makes a group's only one, and that an earlier file lacks.
-// Only a recovery does that, since a replica that moves runs beside the one that it replaces.
-func (s *site) bringBackLoners(before *site) error {
+// bringBackMembers returns its log to each member that the site's file lists again, and that an earlier file lacks.
+func (s *site) bringBackMembers(before *site) error {
 	for _, r := range s.ownReplicas() {
-		if !s.isAlone(r.ID) || before.Lineage != s.Lineage || before.cluster.Shard(r.Shard.Name) == nil || before.cluster.Same(r) != nil {
+		if before.Lineage != s.Lineage || before.cluster.Shard(r.Shard.Name) == nil || before.cluster.Same(r) != nil {
 			continue
 		}
 		if _, err := os.Stat(s.dir.dataDir(r.ID)); !errors.Is(err, fs.ErrNotExist) {
@@ -50,11 +52,23 @@ func (s *site) bringBackLoners(before *site) error {
 		}
 		logs, err := s.logsOf(r.Shard.Name)
 		if logs = slices.DeleteFunc(logs, func(log adminapi.IdleLog) bool { return log.Member != r.RaftID }); len(logs) > 0 {
-			err = cmp.Or(os.Rename(logs[len(logs)-1].Folder, s.dir.dataDir(r.ID)), disk.OS().SyncDir(s.dir.path("data")))
+			err = s.bringBack(r.Process(), logs[len(logs)-1].Folder)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// bringBack first marks the log as lost, since it may lack writes that its member acknowledged. Alone, it then serves only in a new epoch.
+func (s *site) bringBack(m topology.Process, folder string) error {
+	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: folder, Identity: s.identity(m), WillReadSnapshot: true})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(log.MarkLost(), log.Close()); err != nil {
+		return err
+	}
+	return cmp.Or(os.Rename(folder, s.dir.dataDir(m.ID)), disk.OS().SyncDir(s.dir.path("data")))
 }

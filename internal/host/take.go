@@ -135,7 +135,7 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	if err := next.setAsideEditions(&l.site); err != nil {
 		return err
 	}
-	if err := errors.Join(next.bringBackStripes(), next.bringBackLoners(&l.site)); err != nil {
+	if err := errors.Join(next.bringBackStripes(), next.bringBackMembers(&l.site)); err != nil {
 		return err
 	}
 	if err := next.foundNewGroups(unfounded); err != nil {

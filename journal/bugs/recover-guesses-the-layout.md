@@ -21,7 +21,7 @@
 Never restarting the catalog leaves the recovered shard open to a machine that returns, and the manual promises the restart.
 
 **Left.** A copy can still lack an added machine, if every shard has some log on the others and the caller's file is as old. The restart then overrules that machine, and a shard's recovery does not look at its logs. `TestRecoverNoticesAnAddedMachineThatHasTheBestLog` marks it.
-By reading, a log that gets its seat back keeps its revisions, even if the replica had moved on once more to a disk that is lost.
+By reading, a log that gets its seat back keeps its revisions, even if the replica had moved on once more to a disk that is lost. [That was fixed later](recover-and-forgotten-members.md).
 
 **Tests.** `TestAShardThatHadShrunkOntoASilentMachineKeepsItsNewWrites`, `TestAMachineThatReturnsWithLaterStripesUndoesNoRecovery`, `TestAShardsRecoveryForgetsNoMachineThatWasAdded`, `TestRecoverUsesTheLogOfAMachineThatTheCatalogForgot`.
 The second replaces `TestASecondRecoveryKeepsTheWritesThatFollowedTheFirst`, whose first recovery is now refused.

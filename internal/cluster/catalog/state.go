@@ -157,8 +157,9 @@ type Reversion struct {
 	File    string `json:"file,omitempty"` // an earlier cluster file that has those stripes, unless the shard had none
 }
 
-// A Reseating makes a member that the catalog has forgotten the only one of its group, at the place where its replica is wanted.
+// A Reseating lists members that the catalog has forgotten, each at the place where its replica is wanted.
 type Reseating struct {
-	Group  string `json:"group"`
-	Member uint64 `json:"member"`
+	Group   string   `json:"group"`
+	Members []uint64 `json:"members"`
+	Empty   []uint64 `json:"empty,omitempty"` // those that make way for them, having no log
 }

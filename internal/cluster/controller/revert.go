@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/roster"
@@ -30,10 +32,21 @@ func revert(next *catalog.State, file *topology.Cluster, to catalog.Reversion) (
 // reseat is Grant for a Reseating.
 func reseat(next *catalog.State, file *topology.Cluster, to catalog.Reseating) (*catalog.State, error) {
 	group := file.Shard(to.Group)
-	if group == nil || len(group.Replicas) != 1 || roster.Seat(to.Member) != 1 {
-		return nil, fmt.Errorf("member %d cannot be the only replica of %q", to.Member, to.Group)
+	if group == nil {
+		return nil, fmt.Errorf("the cluster has no shard %q", to.Group)
 	}
-	reseated, err := file.WithGroups(map[string][]roster.Member{to.Group: {{ID: to.Member, Place: group.Wanted[0]}}})
+	members := slices.DeleteFunc(slices.Clone(group.Listed()), func(m roster.Member) bool {
+		return slices.Contains(to.Empty, m.ID) || slices.Contains(to.Members, m.ID)
+	})
+	for _, id := range to.Members {
+		seat := roster.Seat(id)
+		if seat < 1 || seat > len(group.Wanted) {
+			return nil, fmt.Errorf("%q has no seat for member %d", to.Group, id)
+		}
+		members = append(members, roster.Member{ID: id, Place: group.Wanted[seat-1]})
+	}
+	slices.SortFunc(members, func(a, b roster.Member) int { return cmp.Compare(a.ID, b.ID) })
+	reseated, err := file.WithGroups(map[string][]roster.Member{to.Group: members})
 	if err != nil {
 		return nil, err
 	}

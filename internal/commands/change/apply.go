@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -141,7 +142,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 	if change.AdvancesSplit() {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(change.CheckAsCommand(), change.CheckMoves(), change.CheckPorts(), s.checkRoles(target), s.checkOwnRole(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
+	if err := cmp.Or(change.CheckAsCommand(), change.CheckMoves(), change.CheckPorts(), s.checkRoles(target), s.checkOwnRole(target), s.checkNoneRemoved(target), s.checkDenials(s.rulesInForce(), target, o)); err != nil {
 		return err
 	}
 	if err != nil {
@@ -160,12 +161,23 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 			}
 		}
 		if old := s.cluster.Shard(shard.Name); old != nil && len(shard.Wanted) > len(old.Wanted) {
-			if err := s.checkVoting(ctx, old); err != nil {
+			if err := s.checkVoting(ctx, old); err != nil && !s.hadGrown(ctx, target, shard, len(old.Wanted)) {
 				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
 			}
 		}
 	}
 	return nil
+}
+
+// hadGrown reports whether a replica that a shard gains has a log at its place already. The catalog has then forgotten it, and a recovery needs its seat.
+func (s *session) hadGrown(ctx context.Context, target *topology.Cluster, shard *topology.Shard, seats int) bool {
+	for i, place := range shard.Wanted[seats:] {
+		logs, err := s.client.IdleLogs(ctx, adminapi.Supervisor{Address: target.Machine(place.Machine).AdminAddress}, shard.Name)
+		if err == nil && slices.ContainsFunc(logs, func(log adminapi.IdleLog) bool { return roster.Seat(log.Member) == seats+i+1 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // isAimingAt reports whether the catalog has a target already, as after a command that was killed before it could save its file.

@@ -167,6 +167,16 @@ func (s *session) checkOwnRole(target *topology.Cluster) error {
 	return nil
 }
 
+// checkNoneRemoved refuses to keep a machine that a recovered catalog both lists and shuts out. Nothing shows whether the file is old, or adds it again.
+func (s *session) checkNoneRemoved(target *topology.Cluster) error {
+	for _, name := range s.state.Removed {
+		if s.client.Trust != nil && s.cluster.Machine(name) != nil && target.Machine(name) != nil {
+			return fmt.Errorf("%s was removed and is shut out, though the recovered catalog still lists it: first apply a file without it, and then add it again if you want it back", name)
+		}
+	}
+	return nil
+}
+
 // checkShutOut fails if a command takes a certificate's role away, unless every machine has saved that. Any process would honour the role.
 // A command that changes nothing may be the repeat of one that dropped a machine.
 func (s *session) checkShutOut(ctx context.Context, before *topology.Cluster) error {

@@ -4,16 +4,20 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
+	"sync"
 
 	"example.com/keyspace.git/internal/cluster/catalog"
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 )
 
-// A group whose only replica has no log is restarted with no keys. But a recovered catalog may have forgotten that the replica moved,
-// so the machines are first asked for the log of a later member. If one has that, the member gets its seat back.
+// A recovered catalog may have forgotten that a group's replicas moved, or that it grew. So before a recovery chooses a log,
+// the machines are asked for those of later members, and each such member gets its seat back.
 
 // isEmpty reports whether every replica of a group answers that it has no log.
 func isEmpty(ctx context.Context, client *adminapi.Client, group *topology.Shard) bool {
@@ -27,66 +31,115 @@ func reseatMoved(ctx context.Context, own *adminapi.Client, name string, acceptL
 		return err
 	}
 	shard := client.Cluster.Shard(name)
+	supervisors := sync.OnceValue(func() map[string]adminapi.Supervisor {
+		return client.Patient().Supervisors(ctx, slices.Concat(own.Cluster.Machines, client.Cluster.Machines))
+	})
 	for _, group := range slices.Concat([]*topology.Shard{shard}, shard.Stripes) {
-		if len(group.Replicas) > 1 {
+		if leads(ctx, client, group, always) {
 			continue
 		}
-		machine, log, err := findMoved(ctx, client, slices.Concat(own.Cluster.Machines, client.Cluster.Machines), group)
-		if machine == "" && err == nil {
-			continue
-		}
-		switch logs, loaded := loadedLogs(ctx, client, group); {
-		case len(logs) > 0:
-			continue
-		case err != nil:
+		moved, err := findMoved(ctx, client, supervisors(), group)
+		if err != nil {
 			return err
-		case !loaded:
-			return fmt.Errorf("%s has yet to say whether it has a log: start it, and try again", group.Replicas[0].ID)
+		} else if len(moved) == 0 {
+			continue
 		}
-		_, _ = fmt.Fprintf(progress, "the catalog has forgotten that %s moved to %s, which has its log in %q\n", group.Replicas[0].ID, machine, log.Folder)
-		if err := reseat(ctx, client, group, machine, log.Member, acceptLoss); err != nil {
+		if _, leader := settle(ctx, client, group); leader != "" {
+			continue
+		}
+		var misplaced []string
+		for _, log := range moved {
+			id, seat := group.ReplicaID(log.Member), roster.Seat(log.Member)
+			_, _ = fmt.Fprintf(progress, "the catalog has forgotten that %s ran on %s, which has its log in %q\n", id, log.machine, log.Folder)
+			if seat > len(group.Wanted) || group.Wanted[seat-1].Machine != log.machine {
+				misplaced = append(misplaced, id+" on "+log.machine)
+			}
+		}
+		switch {
+		case len(misplaced) > 0:
+			return fmt.Errorf("nothing was changed: to use those logs, `keyspace apply` a file that places %s, and run this command again, though `apply` says that the shard is down. "+
+				"To recover %s without a log and lose its writes, take its folder out of the machine's directory", strings.Join(misplaced, " and "), group.Name)
+		case !acceptLoss:
+			return fmt.Errorf("%w: to restart %s from the most current of all its logs, repeat with --accept-data-loss", errUnconfirmed, group.Name)
+		}
+		if err := reseat(ctx, client, group, moved); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// findMoved returns the idle log of a group's latest member, if that is later than the file's.
-func findMoved(ctx context.Context, client *adminapi.Client, machines []*topology.Machine, group *topology.Shard) (machine string, latest adminapi.IdleLog, _ error) {
-	latest.Member = group.Replicas[0].RaftID
-	for name, s := range client.Patient().Supervisors(ctx, machines) {
+// A movedLog is the idle log of a member that the catalog has forgotten.
+type movedLog struct {
+	adminapi.IdleLog
+	machine string
+}
+
+// findMoved returns the idle log of each seat's latest member, if that is later than the file's.
+func findMoved(ctx context.Context, client *adminapi.Client, supervisors map[string]adminapi.Supervisor, group *topology.Shard) (moved []movedLog, _ error) {
+	listed, latest := map[int]uint64{}, map[int]movedLog{}
+	for _, r := range group.Replicas {
+		listed[roster.Seat(r.RaftID)] = max(listed[roster.Seat(r.RaftID)], r.RaftID)
+	}
+	for name, s := range supervisors {
 		logs, err := client.IdleLogs(ctx, s, group.Name)
 		if err != nil {
-			return "", latest, fmt.Errorf("%s does not say whether it has a log of %s: %w", name, group.Name, err)
+			return nil, fmt.Errorf("%s does not say whether it has a log of %s: %w", name, group.Name, err)
 		}
 		for _, log := range logs {
-			if log.Member > latest.Member && group.ReplicaID(log.Member) == group.Replicas[0].ID {
-				machine, latest = name, log
+			if seat := roster.Seat(log.Member); log.Member > max(listed[seat], latest[seat].Member) {
+				latest[seat] = movedLog{log, name}
 			}
 		}
 	}
-	return machine, latest, nil
+	for _, seat := range slices.Sorted(maps.Keys(latest)) {
+		moved = append(moved, latest[seat])
+	}
+	return moved, nil
 }
 
-// reseat makes a member the only one of its group, and waits until it has started.
-func reseat(ctx context.Context, client *adminapi.Client, group *topology.Shard, machine string, member uint64, acceptLoss bool) error {
-	switch r := group.Replicas[0]; {
-	case group.Wanted[0].Machine != machine:
-		return fmt.Errorf("nothing was changed: to use that log, `keyspace apply` a file that places %s on %s, and run this command again. "+
-			"To restart %s with no keys, take that folder out of the machine's directory", r.ID, machine, group.Name)
-	case !acceptLoss:
-		return fmt.Errorf("%w: to restart %s from that log, repeat with --accept-data-loss", errUnconfirmed, group.Name)
+// reseat lists members again, and waits until they have started. One that had such a seat stays beside its successor unless it has no log,
+// since a later member may never have caught up.
+func reseat(ctx context.Context, client *adminapi.Client, group *topology.Shard, moved []movedLog) error {
+	to := catalog.Reseating{Group: group.Name}
+	loadedLogs(ctx, client, group)
+	statuses, revision := survey(ctx, client, group), client.Catalog().Latest(ctx).State.Revision
+	for _, log := range moved {
+		// A machine that never took a file without the member would run its log as if nothing had happened.
+		if err := client.AwaitRevision(ctx, client.Cluster.Machine(log.machine), revision); err != nil {
+			return err
+		}
+		to.Members = append(to.Members, log.Member)
+		for i, r := range group.Replicas {
+			switch s := statuses[i]; {
+			case roster.Seat(r.RaftID) != roster.Seat(log.Member):
+			case s == nil || s.LogClosed:
+				return fmt.Errorf("%s has yet to say whether it has a log: start `keyspace host` on %s, with a new directory if need be, and try again", r.ID, r.Machine.Name)
+			case s.LastIndex == 0:
+				to.Empty = append(to.Empty, r.RaftID)
+			}
+		}
 	}
-	state, err := client.Catalog().Request(ctx, catalog.Request{Reseat: &catalog.Reseating{Group: group.Name, Member: member}})
+	state, err := client.Catalog().Request(ctx, catalog.Request{Reseat: &to})
 	if err != nil {
 		return err
 	}
-	if err := client.AwaitRevision(ctx, client.Cluster.Machine(machine), state.Revision); err != nil {
+	if client, err = client.Current(ctx); err != nil {
 		return err
 	}
-	client = client.AsRunning(ctx)
-	if logs, _ := loadedLogs(ctx, client, client.Cluster.Shard(group.Name)); len(logs) == 0 {
-		return fmt.Errorf("%s has yet to open that log: run the command again", machine)
+	for _, r := range client.Cluster.Shard(group.Name).Replicas {
+		if i := slices.IndexFunc(group.Replicas, func(old *topology.Replica) bool { return old.RaftID == r.RaftID }); i >= 0 && statuses[i] == nil {
+			continue
+		}
+		if err := client.AwaitRevision(ctx, r.Machine, state.Revision); err != nil {
+			return err
+		}
+		if !soon(ctx, func() bool {
+			s := survey(ctx, client, r.Shard)[slices.Index(r.Shard.Replicas, r)]
+			return s != nil && !s.LogClosed && !s.Replaying && (s.LastIndex > 0 || !slices.Contains(to.Members, r.RaftID))
+		}) {
+			return fmt.Errorf("%s has yet to open its log: run the command again", r.Machine.Name)
+		}
 	}
 	return nil
 }
