@@ -38,6 +38,7 @@ So the test measures stolen time while it runs. If a tenth of the cores is withh
 - The load and the limits are unchanged, and it cannot pass without a whole run under 100 ms. Excusing a slow run would have allowed that.
 
 It no longer fails just because renewals are slow on a machine that loses half its cores. They are, and the known issues say so of starved apiservers.
+An independent reviewer accepted the change, with one reservation: on a contended host, a regression that burns CPU only now and then could provoke stolen time, and so have its run dropped.
 
 ## Checks that CI lacks
 

@@ -288,7 +288,14 @@ func TestAReplicaThatHasJustMovedIsRebuiltBesideADeadPeer(t *testing.T) {
 	f.wipe("d")
 	f.start("d")
 	f.waitUntil("default-1 to start", func() bool { return f.defaultShard().Replicas[0].Role != adminapi.RoleDown })
-	f.change("recover", "--shard", "default", "--accept-data-loss")
+	// If d was one of the catalog's voters, that has lost its majority too, and the manual has it recovered first.
+	if out, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile); err != nil {
+		if !strings.Contains(out, "first run `keyspace recover --catalog`") {
+			t.Fatal(out)
+		}
+		f.change("recover", "--catalog", "--accept-data-loss")
+		f.change("recover", "--shard", "default", "--accept-data-loss")
+	}
 	expectKey()
 }
 
