@@ -12,7 +12,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestAFullShardTakesNoNewKeyAsItsLeaderChanges(t *testing.T) {
@@ -53,5 +52,7 @@ func TestAFullShardTakesNoNewKeyAsItsLeaderChanges(t *testing.T) {
 	}
 	burst.Wait()
 	c.Resume(leader)
-	knownbug.MayShow(t, "a full shard takes the writes that are under way as its leader changes", fill("after")) // unless the routers notice the pause first
+	if err := fill("after"); err != nil {
+		t.Error(err)
+	}
 }

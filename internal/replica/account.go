@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 const (
@@ -65,7 +66,12 @@ func (c *core) room(stats state.Stats) quota.Room {
 	return quota.Room{Open: min(left-quietGraceBytes, disk.Open), Quiet: min(left, disk.Quiet)}
 }
 
-// afford returns the refusal, if any, of a write that is not in doubt. A Put or Txn has been parsed.
+// lacksSpaceAgain reports whether the log must refuse a write in doubt, unless that has run. Only want of space counts, since stored bytes stay.
+func (in *intake) lacksSpaceAgain(w shardapi.WriteRequest) bool {
+	return in.store.Load().Stats().Version >= version.LoggedRefusals && in.afford(w).Code == shardapi.NoSpace
+}
+
+// afford returns the refusal, if any, of a write. A Put or Txn has been parsed.
 func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	switch op, body := w.Command.Op, w.Command.Body; op {
 	case shardapi.OpLeaseGrant:
@@ -83,10 +89,10 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	}
 	store, r := in.store.Load(), &in.request
 	quote, stats, rations := store.Quote(r), store.Stats(), in.self.Shard.Class.Policy().RationsWork
-	if rations && quote.Reply > in.writeLimits().ReplyBytes {
+	if !w.InDoubt && rations && quote.Reply > in.writeLimits().ReplyBytes {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}
-	if quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > quota.UsualCost) {
+	if !w.InDoubt && quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > quota.UsualCost) {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
 	}
 	var firstPut []byte

@@ -13,23 +13,9 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// A new leader may refuse no write that is in doubt, so only a burst that one leader has judged shows anything.
 func TestABurstOfCreatesLeavesRoomToBeginADelete(t *testing.T) {
-	t.Parallel()
-	for tries, judged := 0, false; !judged && !t.Failed(); tries++ {
-		if tries == 20 {
-			t.Fatal("the leader changed in every burst")
-		}
-		t.Run("burst", func(t *testing.T) {
-			judged = true // if it is skipped too
-			judged = judgeBurstOfCreates(t)
-		})
-	}
-}
-
-// judgeBurstOfCreates returns false if the leader changed during the burst.
-func judgeBurstOfCreates(t *testing.T) bool {
 	const budget, podBytes, first = 128 << 10, 4000, "/registry/things/shop/first"
+	t.Parallel()
 	s, random := startShard(t, budget), rand.NewChaCha8([32]byte{})
 	pod := func(size int) []byte {
 		value := make([]byte, size)
@@ -49,18 +35,12 @@ func judgeBurstOfCreates(t *testing.T) bool {
 			s.client.Do(t.Context(), shardapi.OpTxn, create, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(create))})
 		})
 	}
-	term := s.statusOf(s.leader()).Term
 	close(begin)
 	burst.Wait()
-	status := s.statusOf(s.leader())
-	if status.Term != term {
-		return false
-	}
-	if used := status.Access.UsedBytes; used > budget+2*podBytes || used < budget/3 {
+	if used := s.statusOf(s.leader()).Access.UsedBytes; used > budget+2*podBytes || used < budget/3 {
 		t.Errorf("the shard holds %d bytes, with a budget of %d", used, budget)
 	}
 	if code := s.put(first, pod(podBytes+20)).Code; code != shardapi.OK {
 		t.Errorf("adding a timestamp got code %d", code)
 	}
-	return true
 }

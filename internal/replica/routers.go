@@ -108,6 +108,7 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.refused = true
 		return nil
 	}
+	w.Command.Unaffordable = w.InDoubt && in.lacksSpaceAgain(w)
 	if !in.received.Takes(&w) {
 		in.pass()
 	}

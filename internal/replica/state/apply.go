@@ -219,6 +219,9 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	if code := s.refusalOfWrite(c); code != shardapi.OK {
 		return outcome{code: code, revision: s.revision}
 	}
+	if c.Unaffordable {
+		return outcome{code: shardapi.OverBudget, revision: s.revision}
+	}
 	if code := s.moves.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
 		return outcome{code: code, revision: s.revision}
 	}

@@ -2,8 +2,8 @@
 // has credit for them, numbers them in a session so that each runs once, and sends them until each has an outcome.
 //
 // A write ends in one of three ways. With an outcome from the state, it ran
-// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
-// appended to any log. With Unknown, it may have run, but cannot run after a
+// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt has
+// run or will. With Unknown, it may have run, but cannot run after a
 // linearizable read that starts later. Nor can a client's write run after a read that starts once the client has given up.
 //
 // A Writer takes the time as an input, has no goroutines, and needs its caller's lock.
@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -454,6 +455,8 @@ func (w *Writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 			return
 		}
 		reply = shardapi.Reply{Code: shardapi.Unknown}
+	} else if reply.Code == shardapi.OverBudget {
+		reply = shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: quota.NoSpaceHint()}
 	}
 	w.forget(write)
 	if write == w.opening {

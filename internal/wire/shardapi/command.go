@@ -15,7 +15,9 @@ type Command struct {
 	Seq     uint64
 	Floor   uint64 // the session awaits no answer below this number, so none below it may run
 	Op      Op
-	Body    []byte
+	// Unaffordable marks a later attempt that the leader has no space for. It gets an earlier attempt's outcome, or else OverBudget.
+	Unaffordable bool
+	Body         []byte
 	// Packed, unless it is empty, is the value of Body's first put, in the form of package packing.
 	Packed []byte
 }
@@ -36,8 +38,11 @@ func HoldsHistory(session uint64) bool { return session&1 == 0 }
 // Sessions in older logs do not: no ID of theirs is a multiple of 4.
 func NamesLoans(session uint64) bool { return session != 0 && session&3 == 0 }
 
-// hasPacked is set in the byte of a command's Op if Packed follows its body.
-const hasPacked = 0x80
+// These are set in the byte of a command's Op, since no write's number has them.
+const (
+	hasPacked      = 0x80 // Packed follows the body
+	isUnaffordable = 0x40
+)
 
 // Append appends the command's encoding to b.
 func (c Command) Append(b []byte) []byte { return append(c.AppendHead(b), c.Packed...) }
@@ -47,6 +52,9 @@ func (c Command) AppendHead(b []byte) []byte {
 	b = codec.AppendUint(b, c.Session)
 	b = codec.AppendUint(b, c.Seq)
 	b = codec.AppendUint(b, c.Seq-c.Floor)
+	if c.Unaffordable {
+		c.Op |= isUnaffordable
+	}
 	if len(c.Packed) == 0 {
 		return codec.AppendBytes(append(b, byte(c.Op)), c.Body)
 	}
@@ -60,7 +68,8 @@ func ReadCommand(r *codec.Reader) Command { return ReadSplitCommand(r, r) }
 func ReadSplitCommand(r, packed *codec.Reader) Command {
 	c := Command{Session: r.Uint(), Seq: r.Uint()}
 	c.Floor = c.Seq - r.Uint()
-	c.Op = Op(r.Byte())
+	op := Op(r.Byte())
+	c.Op, c.Unaffordable = op&^isUnaffordable, op&isUnaffordable != 0
 	if c.Body = r.Bytes(); c.Op&hasPacked != 0 {
 		c.Op, c.Packed = c.Op&^hasPacked, packed.Take(r.Uint())
 	}

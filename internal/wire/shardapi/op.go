@@ -118,6 +118,7 @@ const (
 	LeaseSealed   // a put or a new part names a lease that a Revoke has sealed
 	PartsUnlisted // a revoke must wait for an OpPartsListed
 	KeyGuarded    // a guarded put would move its key to another lease
+	OverBudget    // the command was Unaffordable, and no attempt of it has run or will. Its router reports NoSpace
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

@@ -42,6 +42,9 @@ const Tails Number = 10
 // Guards is the first version in which a shard runs a write with guarded puts.
 const Guards Number = 10
 
+// LoggedRefusals is the first version in which a leader logs that it has no space for a write which is sent again.
+const LoggedRefusals Number = 10
+
 // ShutOuts is the first version whose builds let a rule take a role away.
 const ShutOuts Number = 10
 
