@@ -29,20 +29,22 @@ type dyingRouter struct {
 }
 
 func (r dyingRouter) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
-	if intent, _ := etcdwire.Int(body, shardapi.IntentField); op == shardapi.OpLeaseRevoke && intent != shardapi.NoParts && !r.commits {
+	intent, _ := etcdwire.Int(body, shardapi.IntentField)
+	decides := op == shardapi.OpLeaseRevoke && intent != shardapi.NoParts || op == shardapi.OpPartEnd
+	if decides && !r.commits {
 		r.dead.Store(true)
 	}
 	if r.dead.Load() {
 		return shardapi.Reply{Code: shardapi.Unknown}
 	}
 	reply := r.Shard.Do(ctx, op, body, ticket)
-	if op == shardapi.OpLeaseRevoke && (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) {
+	if (decides || op == shardapi.OpLeaseRevoke) && (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) {
 		r.dead.Store(true)
 	}
 	return reply
 }
 
-func revokeAndDie(t *testing.T, cluster *harness.Cluster, id clientv3.LeaseID, commits bool) {
+func revokeAndDie(t *testing.T, cluster *harness.Cluster, id clientv3.LeaseID, decider string, commits bool) {
 	layout, err := topology.Load(filepath.Join(cluster.Dir, "cluster.yaml"))
 	must(t, err)
 	var dead atomic.Bool
@@ -53,18 +55,26 @@ func revokeAndDie(t *testing.T, cluster *harness.Cluster, id clientv3.LeaseID, c
 		shards[shard.Name] = dyingRouter{client, commits, &dead}
 	}
 	home := leaseparts.Home{Name: "default", Shards: func(name string) leaseparts.Shard { return shards[name] }}
+	home.Class = func(name string) topology.Class {
+		if name == decider {
+			return topology.Critical
+		}
+		return topology.Normal
+	}
 	eventually(t, "the revoke to get that far", func() bool {
 		_, _ = home.Revoke(t.Context(), admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}, int64(id), leaseparts.AnyGrant)
 		return dead.Load()
 	})
 }
 
-func TestARevokeIsWholeThoughItsRouterAndItsHomeStop(t *testing.T) {
-	t.Run("before it commits", func(t *testing.T) { interruptRevoke(t, false) })
-	t.Run("as it commits", func(t *testing.T) { interruptRevoke(t, true) })
+func TestARevokeIsWholeThoughItsRouterAndItsDeciderStop(t *testing.T) {
+	for _, decider := range []string{"default", "leases"} {
+		t.Run("before "+decider+" commits", func(t *testing.T) { interruptRevoke(t, decider, false) })
+		t.Run("as "+decider+" commits", func(t *testing.T) { interruptRevoke(t, decider, true) })
+	}
 }
 
-func interruptRevoke(t *testing.T, commits bool) {
+func interruptRevoke(t *testing.T, decider string, commits bool) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{
 		Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]",
@@ -75,15 +85,19 @@ func interruptRevoke(t *testing.T, commits bool) {
 	for _, key := range keys {
 		expectServed(t, client, clientv3.OpPut(key+"-leased", "", clientv3.WithLease(id)))
 	}
-	revokeAndDie(t, cluster, id, commits)
-	cluster.Kill("default-1")
+	revokeAndDie(t, cluster, id, decider, commits)
+	cluster.Kill(decider + "-1")
+	delete(keys, decider)
 
 	expectLeaseUnusable(t, cluster, id, keys)
-	for shard, key := range keys { // other keys are served meanwhile
-		expectServed(t, cluster.Client(shard), clientv3.OpPut(key+"-other", ""), clientv3.OpGet(key+"-other"), clientv3.OpGet(key+"-o", clientv3.WithPrefix()))
+	for shard, key := range keys { // other keys are written meanwhile
+		expectServed(t, cluster.Client(shard), clientv3.OpPut(key+"-other", ""), clientv3.OpGet(key+"-other", clientv3.WithSerializable()))
+	}
+	if commits {
+		expectNoRevisionBeforeTheRevoke(t, cluster, keys)
 	}
 
-	cluster.Restart("default-1")
+	cluster.Restart(decider + "-1")
 	cluster.WaitReady()
 	for shard, key := range keys {
 		eventually(t, "the outcome to reach the key in "+shard, func() bool {
@@ -95,6 +109,35 @@ func interruptRevoke(t *testing.T, commits bool) {
 			return commits && errors.Is(err, rpctypes.ErrLeaseNotFound) || !commits && err == nil
 		})
 	}
+}
+
+// expectNoRevisionBeforeTheRevoke lets a read of another key fail, but not find the lease's key at its revision.
+func expectNoRevisionBeforeTheRevoke(t *testing.T, cluster *harness.Cluster, keys map[string]string) {
+	var asking sync.WaitGroup
+	for shard, key := range keys {
+		once := clientv3.NewKVFromKVClient(pb.NewKVClient(cluster.Client(shard).ActiveConnection()), nil)
+		asking.Go(func() {
+			other, err := once.Get(within(t), key+"-other")
+			if errors.Is(err, rpctypes.ErrNoLeader) {
+				return
+			}
+			if err == nil {
+				other, err = once.Get(within(t), key+"-leased", clientv3.WithRev(other.Header.Revision), clientv3.WithSerializable())
+			}
+			if err != nil || other.Count > 0 {
+				t.Errorf("at the revision of a read in %s, the revoked key is %v: %v", shard, other, err)
+			}
+		})
+	}
+	asking.Wait()
+}
+
+func TestTheOnlyShardWithALeasesKeysServesThoughTheRouterAndTheHomeStopInARevoke(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: loneShards, Args: []string{"--no-restart"}})
+	revokeAndDie(t, cluster, leaseWith(t, cluster.Client(""), podKey), "", false)
+	cluster.Kill("default-1")
+	expectServed(t, cluster.Client("pods"), clientv3.OpGet(podKey), clientv3.OpGet(podKey, clientv3.WithPrefix()))
 }
 
 func expectServed(t *testing.T, client *clientv3.Client, ops ...clientv3.Op) {
@@ -133,7 +176,7 @@ func TestARangeDeleteFindsNoKeyOfALeaseThatHasEnded(t *testing.T) {
 	for _, key := range keysByHolder {
 		for range 5 {
 			id := leaseWith(t, client, key)
-			revokeAndDie(t, cluster, id, true)
+			revokeAndDie(t, cluster, id, "default", true)
 			var deleted *clientv3.DeleteResponse
 			eventually(t, "the delete to be answered", func() bool {
 				var err error

@@ -10,14 +10,11 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// revokeHoldsRenewals is how long one try of a Revoke can hold back all the reads that renewals may need. One that meets no fault is settled sooner.
-const revokeHoldsRenewals = 50 * time.Millisecond
-
 // start is startSettled, once a linearizable read knows the outcome of the Revokes that may have outlived their clients.
 func (r *reader) start(q question, allowed bool) {
 	var revokes []state.UnsettledRevoke
 	if allowed && q.Linearizable {
-		revokes = concerning(q.Op, r.store.Load().UnsettledRevokes())
+		revokes = concerning(q.ReadRequest, r.store.Load().UnsettledRevokes())
 	}
 	if len(revokes) == 0 {
 		r.startSettled(q, allowed)
@@ -28,51 +25,56 @@ func (r *reader) start(q question, allowed bool) {
 }
 
 // concerning leaves out the Revokes that a read need not wait for.
-func concerning(op shardapi.Op, revokes []state.UnsettledRevoke) []state.UnsettledRevoke {
-	switch op {
-	case shardapi.OpLeaseFacts, shardapi.OpLeaseChores: // by which they are decided
-		return nil
-	case shardapi.OpGets, shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpReadTxn:
-		return slices.DeleteFunc(revokes, func(r state.UnsettledRevoke) bool { return r.Keyless })
-	default:
-		return revokes
-	}
+func concerning(q shardapi.ReadRequest, revokes []state.UnsettledRevoke) []state.UnsettledRevoke {
+	return slices.DeleteFunc(revokes, func(r state.UnsettledRevoke) bool {
+		switch q.Op {
+		case shardapi.OpLeaseFacts, shardapi.OpLeaseChores: // by which they are decided
+			return true
+		case shardapi.OpGets, shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpReadTxn,
+			shardapi.OpRevision, shardapi.OpChanges, shardapi.OpFrontier, shardapi.OpDirectives: // whose revisions settle it, whatever their keys
+			return r.Keyless
+		case shardapi.OpLeaseTimeToLive:
+			id, _ := etcdwire.Int(q.Body, 1)
+			return id != r.ID
+		case shardapi.OpLeaseLeases:
+			return r.OfPart
+		}
+		select { // no other read tells a client anything of it
+		case <-r.Overdue:
+			return true
+		default:
+			return false
+		}
+	})
 }
 
 func (r *reader) startAfterRevokes(q question, revokes []state.UnsettledRevoke) {
-	r.startSettled(q, awaitRevokes(revokes, r.self.Shard.Class.Policy().Protected && renewalMayNeed(q)))
+	code := awaitRevokes(q.ReadRequest, revokes)
+	if code == shardapi.OK {
+		r.startSettled(q, true)
+	} else {
+		r.reply(q, shardapi.Reply{Code: code})
+	}
 	r.conn.Flush()
 }
 
 // awaitRevokes has a read sent again if it waits long, since the replica may no longer lead.
-// A hurried one goes on instead, and the state refuses it if its key is in doubt.
-func awaitRevokes(revokes []state.UnsettledRevoke, hurried bool) (goesOn bool) {
-	late := time.Now().Add(shardapi.ResendWithin / 2)
+// It refuses one that an overdue Revoke concerns, which must not keep its router's room.
+func awaitRevokes(q shardapi.ReadRequest, revokes []state.UnsettledRevoke) shardapi.Code {
+	late := time.After(shardapi.ResendWithin / 2)
 	for _, revoke := range revokes {
-		if hurried {
-			late = revoke.MetAt.Add(revokeHoldsRenewals)
-		}
 		select {
 		case <-revoke.Settled:
-		case <-time.After(time.Until(late)):
-			if !hurried {
-				return false
+		case <-revoke.Overdue:
+			if len(concerning(q, []state.UnsettledRevoke{revoke})) > 0 {
+				return shardapi.NoLeader
 			}
+		case <-late:
+			return shardapi.Resend
 		}
 	}
-	return true
+	return shardapi.OK
 }
-
-// renewalMayNeed is false for a read of TTL leases or with a range, and for the count that stands in for a Txn's.
-func renewalMayNeed(q question) bool {
-	var request etcdwire.Request
-	if request.Parse(q.Op, q.Body) != nil {
-		return !q.Op.AnswersWithPage() && !slices.Contains(readsOfLeases, q.Op)
-	}
-	return !request.Ops[0].CountOnly && !request.HasRange()
-}
-
-var readsOfLeases = []shardapi.Op{shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive, shardapi.OpLeaseLeases, shardapi.OpOwnLeases, shardapi.OpLeasesInParts}
 
 func (p *process) leaseChores() (none shardapi.LeaseChores) {
 	c := p.core.Load()

@@ -176,8 +176,7 @@ func (r *reader) inTime(q question) bool {
 func (r *reader) answer(q question) {
 	// A page's size is bounded, and it must not be refused halfway through a list.
 	pricesValues := !r.bulk || r.self.Shard.Class.Policy().RationsWork && !q.Op.AnswersWithPage()
-	hurried := r.stripe != nil && r.self.Shard.Class.Policy().Protected // by its ordering group, which does not see what is read
-	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Linearizable: q.Linearizable, Hurried: hurried, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
+	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Linearizable: q.Linearizable, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
 		r.replyLarge(q, reply)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
@@ -19,6 +20,12 @@ func (s *shard) leases() leaseparts.Home {
 	return leaseparts.Home{
 		Name:    s.Name,
 		Holders: func() []string { return s.router.cluster.Latest().Holders(s.Name) },
+		Class: func(name string) topology.Class {
+			if known := s.router.cluster.Latest().Shard(name); known != nil {
+				return known.Class
+			}
+			return topology.Normal
+		},
 		Shards: func(name string) leaseparts.Shard {
 			if holder := s.router.reach(name); holder != nil {
 				return holder.client

@@ -35,7 +35,6 @@ type execution struct {
 	mostWork     int64 // past which a read gives up, or 0
 	pricesValues bool
 	linearizable bool
-	hurried      bool
 	expected     int64         // the size of the reply, if tooLarge has measured it
 	gaveUp       shardapi.Code // why a read has ended early, or OK
 	goesOn       func() bool   // see Asker

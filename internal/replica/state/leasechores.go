@@ -36,7 +36,7 @@ func (x *execution) listLeaseChores(body []byte) shardapi.Code {
 		ls.awaitingParts.Ascend(from, add)
 	case chore == shardapi.SettleIntents:
 		for _, id := range slices.Sorted(maps.Keys(ls.intents)) {
-			if l, _ := ls.find(id); id >= from && l.home != "" && !add(id) {
+			if l, _ := ls.find(id); id >= from && !ls.decides(id) && (l.home != "" || ls.intents[id].decider.Shard != "") && !add(id) {
 				break
 			}
 		}

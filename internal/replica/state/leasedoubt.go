@@ -10,7 +10,7 @@ import (
 )
 
 // A lease or part with an intent is in doubt: its Revoke may have committed in another shard. Until it is known whether,
-// it is sealed, and no write or linearizable read may name one of its keys. All other keys are served.
+// it is sealed, and no write or linearizable read may name one of its keys. Other reads heed Store.UnsettledRevokes.
 
 // These stand in for the number of its seal, and that is how stripes know of it.
 const (
@@ -65,7 +65,7 @@ func (x *execution) doubt() (doubt int64) {
 	if ranges == nil {
 		return doubt
 	}
-	hurried := x.hurried || x == &x.store.writer.run && !x.request.HasWaited()
+	hurried := x == &x.store.writer.run && !x.request.HasWaited()
 	named := func(key []byte) bool {
 		return slices.ContainsFunc(ranges, func(r shardapi.KeyRange) bool { return overlaps(etcdwire.Span{Key: key}, r) })
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -13,16 +12,29 @@ import (
 const wholeRevokes version.Number = 10
 
 // An intent says that a Revoke may be about to end a lease or part: see leaseparts.Home.Revoke. It puts that in doubt: see leasedoubt.go.
-// The home's lapses. A holder cannot know the outcome by itself, so its intent only becomes overdue.
+// The decider's lapses. Another shard cannot know the outcome by itself, so its intent only becomes overdue.
 type intent struct {
-	name    uint64
-	until   time.Duration    // on the shard's clock; 0 once it is overdue
-	settled chan struct{}    // closed once reads see what came of it, or that it is overdue
-	metAt   func() time.Time // see UnsettledRevoke
+	name        uint64
+	until       time.Duration      // on the shard's clock; 0 once it is overdue
+	decider     shardapi.LeasePart // as in shardapi.LeaseFacts
+	partDecides bool               // the one that has this intent
+	settled     chan struct{}      // closed once reads see what came of it
+	late        chan struct{}      // closed once it is overdue
 }
 
 func newIntent(name uint64, until time.Duration) intent {
-	return intent{name, until, make(chan struct{}), sync.OnceValue(time.Now)}
+	i := intent{name: name, until: until, settled: make(chan struct{}), late: make(chan struct{})}
+	if i.overdue() {
+		close(i.late)
+	}
+	return i
+}
+
+// decides reports whether this shard is the decider of the intent that it has for an ID.
+func (ls *leases) decides(id int64) bool {
+	l, _ := ls.find(id)
+	i := ls.intents[id]
+	return i.partDecides || !l.isPart() && i.decider.Shard == ""
 }
 
 func (i intent) overdue() bool { return i.until == 0 }
@@ -47,7 +59,11 @@ func (ls *leases) intend(body []byte) shardapi.Code {
 	case taken:
 		return shardapi.LeaseSealed
 	default:
-		ls.intents[c.ID] = newIntent(c.Replaces, after(ls.clock, c.Left))
+		i := newIntent(c.Replaces, after(ls.clock, c.Left))
+		if i.partDecides = c.Home != "" && c.Home == c.Shard; c.Home != "" && !i.partDecides {
+			i.decider = shardapi.LeasePart{ID: c.ID, Number: c.Since, Shard: c.Home}
+		}
+		ls.intents[c.ID] = i
 		ls.tellDoubt(c.ID)
 	}
 	return shardapi.OK
@@ -67,9 +83,8 @@ func (ls *leases) hasIntent(id int64, name uint64) bool {
 func (ls *leases) dropIntent(id int64) {
 	if i, ok := ls.intents[id]; ok {
 		delete(ls.intents, id)
-		if ls.tellDoubt(id); !i.overdue() {
-			ls.settled = append(ls.settled, i.settled)
-		}
+		ls.tellDoubt(id)
+		ls.settled = append(ls.settled, i.settled)
 	}
 }
 
@@ -82,8 +97,9 @@ func (ls *leases) ageIntents() {
 	}
 	slices.Sort(due)
 	for _, id := range due {
-		if l, _ := ls.find(id); l.isPart() {
-			ls.settled, ls.intents[id] = append(ls.settled, ls.intents[id].settled), intent{name: ls.intents[id].name}
+		if i := ls.intents[id]; !ls.decides(id) {
+			i.until = 0
+			ls.settled, ls.intents[id] = append(ls.settled, i.late), i
 			ls.tellDoubt(id)
 		} else {
 			ls.dropIntent(id)
@@ -101,9 +117,10 @@ func (ls *leases) releaseReads() {
 
 // An UnsettledRevoke may yet end a lease or part here without its client.
 type UnsettledRevoke struct {
-	Settled <-chan struct{} // closed once it has, or cannot, or is overdue
-	MetAt   time.Time       // by this replica's first read
-	Keyless bool            // it is sure to delete no key here
+	ID               int64
+	Settled, Overdue <-chan struct{} // closed once it has or cannot, and once its decider is late to say which
+	Keyless          bool            // it is sure to delete no key here
+	OfPart           bool
 }
 
 // UnsettledRevokes is for a read that has just arrived.
@@ -113,11 +130,15 @@ func (s *Store) UnsettledRevokes() (all []UnsettledRevoke) {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	knowsKeys := !s.closed && s.ordering.ledgers == nil
 	for id, i := range s.leases.intents {
-		if !i.overdue() {
-			all = append(all, UnsettledRevoke{i.settled, i.metAt(), knowsKeys && !s.db.HasKeyThat(id, func([]byte) bool { return true })})
+		if l, _ := s.leases.find(id); !s.leases.decides(id) { // there it commits as any write of its client does
+			all = append(all, UnsettledRevoke{id, i.settled, i.late, !s.closed && s.leases.keyless(id), l.isPart()})
 		}
 	}
 	return all
+}
+
+// keyless is false in an ordering group, which cannot tell.
+func (ls *leases) keyless(id int64) bool {
+	return ls.ordering.ledgers == nil && !ls.db.HasKeyThat(id, func([]byte) bool { return true })
 }

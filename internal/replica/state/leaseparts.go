@@ -35,6 +35,9 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	case shardapi.OpSeal:
 		return ls.seal(c)
 	case shardapi.OpPartEnd:
+		if !ls.hasIntent(c.ID, c.Replaces) {
+			return shardapi.LeaseChanged, 0
+		}
 		ls.endPart(c.LeasePart)
 	default:
 		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {

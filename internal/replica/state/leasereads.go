@@ -19,7 +19,7 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 	f := shardapi.LeaseFacts{
 		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
-		Intent: ls.intents[id].name, GrantedAt: l.grantedAt,
+		Intent: ls.intents[id].name, Decider: ls.intents[id].decider, Decides: ls.intents[id].partDecides, GrantedAt: l.grantedAt,
 	}
 	switch {
 	case !exists:
@@ -58,7 +58,9 @@ func (x *execution) leaseFacts(body []byte) shardapi.Code {
 	case x.store.ordering.hasOrphans():
 		return shardapi.Resend // its stripes may know better
 	}
-	x.out = x.store.leases.facts(part.ID, part.Number).Append(x.out)
+	facts := x.store.leases.facts(part.ID, part.Number)
+	facts.Keyless = x.store.leases.keyless(part.ID)
+	x.out = facts.Append(x.out)
 	return shardapi.OK
 }
 

@@ -22,6 +22,7 @@ const (
 	grantedAtRecord byte = iota + 30 // of a part before it, unless that is 0
 	datedExpiredPartRecord
 	intentRecord
+	deciderRecord // of an intent before it, unless the home decides
 )
 
 func (t *leaseTables) clone() leaseTables {
@@ -66,6 +67,10 @@ func (t *leaseTables) write(out *blockWriter) {
 		}
 		if i, ok := t.intents[l.id]; ok {
 			out.record(intentRecord, l.id, int64(i.name), int64(i.until))
+			if i.partDecides || i.decider.Shard != "" {
+				out.record(deciderRecord, l.id)
+				out.block = codec.AppendBool(i.decider.Append(out.block), i.partDecides)
+			}
 		}
 	}
 	for _, span := range t.numbered {
@@ -114,6 +119,12 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 	case intentRecord:
 		id := r.Int()
 		ls.intents[id] = newIntent(r.Uint(), time.Duration(r.Int()))
+	case deciderRecord:
+		id := r.Int()
+		i, ok := ls.intents[id]
+		i.decider, i.partDecides = shardapi.ReadLeasePart(r), r.Bool()
+		ls.intents[id] = i
+		return ok
 	case expiredPartRecord, datedExpiredPartRecord:
 		ls.expired.readRecord(kind, r)
 	case listedPartRecord:

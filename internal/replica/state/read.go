@@ -37,8 +37,6 @@ type Asker struct {
 	PricesValues bool
 	// A Linearizable read may not name a key whose lease is in doubt.
 	Linearizable bool
-	// A Hurried one may have a range, though it has not waited for the UnsettledRevokes.
-	Hurried bool
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
 	// Brief asks for changes in the form of package brief.
@@ -63,7 +61,6 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsBrief, x.omit = asker.MostWork, asker.Dictionaries, asker.Brief, asker.Omit
 	x.askerTakesEdits, x.linearizable = asker.Edits, asker.Linearizable && op != shardapi.OpMoveRange
-	x.hurried = asker.Hurried
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {

@@ -119,7 +119,7 @@ func (h Home) doChore(ctx context.Context, chore shardapi.LeaseChore, facts shar
 	case shardapi.TimeParts:
 		return h.Shards.timePart(ctx, shardapi.LeasePart{ID: facts.ID, Number: facts.Number, Shard: h.Name}, homes)
 	case shardapi.SettleIntents:
-		return h.Shards.settleIntent(ctx, h.Name, facts)
+		return h.settleIntent(ctx, h.Name, facts)
 	case shardapi.ForgetParts:
 		return h.forgetEndedParts(ctx, facts)
 	default:

@@ -1,8 +1,10 @@
 package leaseparts
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -12,19 +14,20 @@ import (
 
 // A lease with parts is revoked in every shard or in none.
 //
-//  1. The router records an intent at the home, and then at each holder. It seals the lease there, and holds back every write and linearizable read of its keys.
+//  1. The router chooses a decider among them, and records an intent there, then at the home, and then at each holder.
+//     It seals the lease, and holds back every write and linearizable read of its keys.
 //  2. It sees that its client still waits. So any read that begins once the client has given up meets the intent, or its outcome.
-//  3. The home ends the lease if it still has the intent. That decides it. Time takes the home's intent away.
-//  4. The router ends the parts. So do their holders' leaders, which ask the home what has come of each intent.
+//  3. The decider ends its lease or part if it still has the intent. That is the client's own write, and decides it. Time takes the decider's intent away.
+//  4. The router ends the rest. So do their shards' leaders, which ask the decider what has come of each intent.
 //
-// A holder keeps its intent until it knows the outcome, or its part expires. Reads of other keys wait too, so that
-// their revisions settle the Revoke, but only until the intent is overdue: a home that is down must not stop the holder.
+// Any read's revision settles a Revoke. So a shard that has keys on the lease, and is not the decider, answers no linearizable read
+// until it knows the outcome, or its own timer ends them. The decider waits for nobody, so it is the shard that could least afford to.
 const (
-	// The home's intent lasts for leastIntent and the wait for the client, which is leastPatience and two round trips. Each try doubles both constants.
+	// The decider's intent lasts for leastIntent and two waits for the client, each of leastPatience and two round trips. Each try doubles both constants.
 	leastIntent, leastPatience = 500 * time.Millisecond, 50 * time.Millisecond
 	mostDoublings              = 2
 	mostPatience               = 2500 * time.Millisecond
-	// decisionTime is how much later a holder's intent is overdue. The home can elect another leader in it.
+	// decisionTime is how much later another shard's intent is overdue. The decider can elect another leader in it.
 	decisionTime = 3 * time.Second
 )
 
@@ -33,40 +36,31 @@ type intent struct {
 	Home
 	name              uint64
 	patience, lasting time.Duration
-	asked             []shardapi.LeasePart // the holders that may have it
+	lease             shardapi.LeaseFacts
+	decider           shardapi.LeasePart   // with no Shard if that is the home
+	asked             []shardapi.LeasePart // the shards that may have it, the decider first
 }
 
 // revokeEverywhere returns LeaseChanged, in the reply or as the error, if it should be tried again. With an error, nothing has been revoked.
 // left lists the parts that it has not seen ended.
 func (h Home) revokeEverywhere(ctx context.Context, t admission.Ticket, lease shardapi.LeaseFacts, try int) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
-	// No read should wait for a Revoke that a dead shard or a silent client is sure to fail.
-	if err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error {
-		held, _, err := h.Shards.look(ctx, part)
-		if held.Intent != 0 && held.Home == h.Name { // an earlier try's, whose holder may not reach the home
-			return h.Shards.settleIntent(ctx, part.Shard, held)
-		}
-		return err
-	}); err != nil {
+	decider, err := h.chooseDecider(ctx, lease)
+	if err != nil {
 		return reply, left, err
 	}
-	trip, present := presence.Confirm(ctx)
+	trip, present := presence.Confirm(ctx) // no read should wait for a silent client
 	if !present || trip > mostPatience {
 		return reply, left, ShardError{h.Name, shardapi.Refused, time.Second}
 	}
 	doublings := min(try, mostDoublings)
-	i := intent{Home: h, name: rand.Uint64() | 1<<62, patience: min(leastPatience<<doublings+2*trip, mostPatience)}
-	i.lasting = leastIntent<<doublings + i.patience
+	i := intent{Home: h, name: rand.Uint64() | 1<<62, patience: min(leastPatience<<doublings+2*trip, mostPatience), lease: lease, decider: decider}
+	i.lasting = leastIntent<<doublings + 2*i.patience
 
-	if err = i.record(ctx, t, lease); err == nil {
-		deciding, cancel := context.WithTimeout(presence.Detach(ctx), i.lasting+decisionTime)
-		defer cancel()
-		reply, left, err = h.revokeAtHome(deciding, systemTicket(), lease.ID, lease.Grant, i.name)
-		if err == nil && reply.Code == shardapi.OK && h.endParts(deciding, left) == nil {
-			left.Parts = nil
-		}
+	if err = i.record(ctx, t); err == nil {
+		reply, left, err = i.commit(ctx)
 	}
-	if err != nil || reply.Code != shardapi.OK && reply.Code != shardapi.Unknown {
-		i.withdraw(ctx, lease.ID)
+	if err != nil || reply.Code != shardapi.OK {
+		i.withdraw(ctx, err == nil && reply.Code == shardapi.Unknown)
 	}
 	if CodeOf(err) == shardapi.Malformed { // an upgrade is not final yet
 		return h.revokeAtHome(ctx, t, lease.ID, lease.Grant, 0)
@@ -75,23 +69,16 @@ func (h Home) revokeEverywhere(ctx context.Context, t admission.Ticket, lease sh
 }
 
 // record takes the first two steps.
-func (i *intent) record(ctx context.Context, t admission.Ticket, lease shardapi.LeaseFacts) error {
+func (i *intent) record(ctx context.Context, t admission.Ticket) error {
 	deadline, _ := ctx.Deadline()
 	recording, cancel := context.WithDeadline(presence.Detach(ctx), deadline) // or else a step could land after its withdrawal
 	defer cancel()
-	step := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Replaces: i.name, Left: i.lasting}
-	if _, err := i.Shards.call(i.Name, func(s Shard) shardapi.Reply { return s.Do(recording, shardapi.OpIntend, step.Append(nil), t) }); err != nil {
+	if err := i.recordAt(recording, t, i.decider); err != nil {
 		return err
 	}
 	recording, cancel = context.WithTimeout(recording, i.lasting)
 	defer cancel()
-	lease, err := i.Facts(recording, lease.ID) // since a part may have been listed meanwhile
-	if err == nil {
-		i.asked = lease.Parts
-		err = each(i.asked, func(_ int, part shardapi.LeasePart) error {
-			return i.Shards.intend(recording, part, i.name, i.lasting+decisionTime)
-		})
-	}
+	err := i.recordAtOthers(recording, t)
 	if err != nil && recording.Err() == nil {
 		return err
 	}
@@ -103,30 +90,98 @@ func (i *intent) record(ctx context.Context, t admission.Ticket, lease shardapi.
 	return nil
 }
 
-// withdraw is for an intent that has not committed, and never will.
-func (i *intent) withdraw(ctx context.Context, id int64) {
-	ctx, cancel := context.WithTimeout(presence.Detach(ctx), time.Second)
-	defer cancel()
-	_ = each(append(i.asked, shardapi.LeasePart{ID: id, Shard: i.Name}), func(_ int, part shardapi.LeasePart) error { // or else it lapses
-		return i.Shards.intend(ctx, part, i.name, 0)
+func (i *intent) recordAtOthers(ctx context.Context, t admission.Ticket) error {
+	if i.decider.Shard != "" {
+		if err := i.recordAt(ctx, t, shardapi.LeasePart{ID: i.lease.ID}); err != nil {
+			return err
+		}
+	}
+	lease, err := i.Facts(ctx, i.lease.ID)
+	if err != nil || !slices.Equal(lease.Parts, i.lease.Parts) { // a new one may be the better decider
+		return cmp.Or(err, i.failure(shardapi.LeaseChanged))
+	}
+	return i.recordAt(ctx, t, slices.DeleteFunc(lease.Parts, func(p shardapi.LeasePart) bool { return p == i.decider })...)
+}
+
+// recordAt takes a part with no Shard for the home, which alone admits the call.
+func (i *intent) recordAt(ctx context.Context, t admission.Ticket, parts ...shardapi.LeasePart) error {
+	i.asked = append(i.asked, parts...)
+	return each(parts, func(_ int, part shardapi.LeasePart) error {
+		step := shardapi.PartChange{LeasePart: part, Grant: i.lease.Grant, Replaces: i.name, Left: i.lasting, Home: i.decider.Shard, Since: i.decider.Number}
+		if part != i.decider {
+			step.Left += decisionTime
+		}
+		shard, ticket := part.Shard, systemTicket()
+		if shard == "" {
+			shard, ticket = i.Name, t
+		}
+		_, err := i.Shards.call(shard, func(s Shard) shardapi.Reply { return s.Do(ctx, shardapi.OpIntend, step.Append(nil), ticket) })
+		return err
 	})
 }
 
-func (shards Shards) intend(ctx context.Context, part shardapi.LeasePart, name uint64, lasting time.Duration) error {
-	_, err := shards.write(ctx, part.Shard, shardapi.OpIntend, shardapi.PartChange{LeasePart: part, Replaces: name, Left: lasting}.Append(nil))
-	return err
+// commit takes the last two steps.
+func (i *intent) commit(ctx context.Context) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
+	ending, cancel := context.WithTimeout(presence.Detach(ctx), i.lasting+decisionTime)
+	defer cancel()
+	if i.decider.Shard == "" {
+		reply, left, err = i.revokeAtHome(ctx, systemTicket(), i.lease.ID, i.lease.Grant, i.name)
+	} else {
+		_, err = i.Shards.write(ctx, i.decider.Shard, shardapi.OpPartEnd, shardapi.PartChange{LeasePart: i.decider, Replaces: i.name}.Append(nil))
+		switch CodeOf(err) {
+		case shardapi.OK:
+			reply, left = i.endAfterPart(ending)
+		case shardapi.Unknown:
+			return shardapi.Reply{Code: shardapi.Unknown}, left, nil
+		default:
+		}
+	}
+	if err == nil && reply.Code == shardapi.OK && i.endParts(ending, left) == nil {
+		left.Parts = nil
+	}
+	return reply, left, err
 }
 
-// settleIntent does to a part what its home has decided, if it has. The home had the intent before the holder did, so if it has it no longer, it has decided.
-func (shards Shards) settleIntent(ctx context.Context, holder string, held shardapi.LeaseFacts) error {
-	h, part := Home{Name: held.Home, Shards: shards}, shardapi.LeasePart{ID: held.ID, Number: held.Number, Shard: holder}
-	lease, err := h.Facts(ctx, held.ID)
-	switch listed, _ := lease.PartIn(holder); {
-	case err != nil || lease.Intent == held.Intent:
+// endAfterPart ends the lease once a part has decided. The other holders do not wait for the home. The reply is OK or Unknown.
+func (i *intent) endAfterPart(ctx context.Context) (reply shardapi.Reply, left shardapi.LeaseFacts) {
+	if each(i.asked[1:], func(_ int, part shardapi.LeasePart) (err error) {
+		if part.Shard != "" {
+			return i.Shards.end(ctx, part)
+		}
+		if reply, left, err = i.revokeAtHome(ctx, systemTicket(), i.lease.ID, i.lease.Grant, 0); err == nil && reply.Code == shardapi.LeaseNotFound {
+			reply.Code = shardapi.OK // its leader was quicker
+			left, reply.Revision, err = i.Shards.look(ctx, i.placeOf(part))
+		}
 		return err
-	case lease.Kind == shardapi.WholeLease || listed != part:
-		return shards.intend(ctx, part, held.Intent, 0)
+	}) != nil || reply.Code != shardapi.OK {
+		return shardapi.Reply{Code: shardapi.Unknown}, shardapi.LeaseFacts{}
 	}
-	lease.Parts = []shardapi.LeasePart{part}
-	return h.endParts(ctx, lease)
+	return reply, left
+}
+
+func (i *intent) placeOf(part shardapi.LeasePart) shardapi.LeasePart {
+	part.Shard = cmp.Or(part.Shard, i.Name)
+	return part
+}
+
+// withdraw spares the shards their wait for time to settle a try that has failed.
+func (i *intent) withdraw(ctx context.Context, mayHaveCommitted bool) {
+	ctx, cancel := context.WithTimeout(presence.Detach(ctx), time.Second)
+	defer cancel()
+	if !mayHaveCommitted {
+		_ = each(i.asked, func(_ int, part shardapi.LeasePart) error { return i.Shards.dropIntent(ctx, i.placeOf(part), i.name) })
+	} else if i.Shards.dropIntent(ctx, i.placeOf(i.decider), i.name) == nil {
+		_ = each(i.asked[1:], func(_ int, part shardapi.LeasePart) error {
+			held, _, err := i.Shards.look(ctx, i.placeOf(part))
+			if err != nil {
+				return err
+			}
+			return i.settleIntent(ctx, i.placeOf(part).Shard, held)
+		})
+	}
+}
+
+func (shards Shards) dropIntent(ctx context.Context, part shardapi.LeasePart, name uint64) error {
+	_, err := shards.write(ctx, part.Shard, shardapi.OpIntend, shardapi.PartChange{LeasePart: part, Replaces: name}.Append(nil))
+	return err
 }

@@ -39,6 +39,11 @@ func (h Home) Join(ctx context.Context, id int64, holder string) (shardapi.Loan,
 }
 
 func (h Home) join(ctx context.Context, lease shardapi.LeaseFacts, holder string) (shardapi.Loan, error) {
+	if lease.Decider.Shard != "" { // a split's fence may keep the home from following that
+		if held, _, err := h.Shards.look(ctx, lease.Decider); err != nil || held.Fate == shardapi.PartEnded {
+			return shardapi.Loan{}, cmp.Or(err, h.failure(shardapi.LeaseNotFound))
+		}
+	}
 	part, listed := lease.PartIn(holder)
 	if !listed {
 		return h.add(ctx, lease, part)

@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
@@ -45,7 +46,8 @@ type Shards func(name string) Shard
 type Home struct {
 	Name    string
 	Shards  Shards
-	Holders func() []string // the shards in which clients may have used its leases; nil for a caller that cannot reach them all
+	Holders func() []string                   // the shards in which clients may have used its leases; nil for a caller that cannot reach them all
+	Class   func(shard string) topology.Class // nil takes all for normal
 }
 
 // A ShardError is a reply that is not OK. LeaseNotFound means that the lease has ended.

@@ -173,7 +173,7 @@ func (c *clients) step(number int) {
 	case n < 200:
 		acts := []func(context.Context, Home, int64, string){c.grant, c.grant, c.put, c.put, c.put, c.putBlindly, c.keepAlive, c.keepAlive, c.keepAlive, c.revoke}
 		act, id := acts[c.IntN(len(acts)-c.IntN(2))], 1+c.Int64N(2)
-		go act(context.WithValue(c.Context(), callerKey{}, number), Home{home, c.reach, func() []string { return holders }}, id, holder)
+		go act(context.WithValue(c.Context(), callerKey{}, number), Home{home, c.reach, func() []string { return holders }, critical(anyShard.name)}, id, holder)
 	case n < 260:
 		c.pass(time.Duration(c.Int64N(int64(time.Second))))
 	case n < 290:
@@ -249,7 +249,7 @@ func TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired(t *testi
 		synctest.Test(t, func(t *testing.T) {
 			c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
 			run := func(act func(context.Context, Home, int64, string)) {
-				go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }}, 1, "x")
+				go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }, nil}, 1, "x")
 				for synctest.Wait(); c.hasWaiting(); {
 					c.deliver(math.MaxInt32)
 				}

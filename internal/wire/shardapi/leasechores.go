@@ -4,6 +4,7 @@ package shardapi
 const (
 	// OpIntend is a PartChange of Grant, to the home, or of LeasePart, to a holder. It records a Revoke's intent, whose name is
 	// Replaces, for the time Left, and gets LeaseSealed while there is another. With no time it withdraws that intent.
+	// Home and Since are the Shard and Number of the part that decides it, unless the home does.
 	OpIntend Op = 56
 	// OpLeaseChores is the byte of a LeaseChore and a varint lease ID. It replies with the LeaseFacts of some leases
 	// from that ID up that need the chore, each after its length, or with none at the end.

@@ -127,6 +127,10 @@ type LeaseFacts struct {
 	Granter int64  // stands for the identity of the client that granted it, or is 0
 	After   int64  // a key that is no newer than this revision had an earlier lease with the ID
 	Intent  uint64 // the name of the one that a Revoke has recorded, or 0
+	// Decider is the part whose end decides that Revoke, unless that is this one, or the home decides.
+	Decider LeasePart
+	Decides bool // this part does
+	Keyless bool // the shard is sure that none of its keys has the lease; only OpLeaseFacts says so
 
 	// Of a part. With NoLease, Grant, Number, Home and GrantedAt are those of the last that expired, if the shard remembers one.
 	Fate      PartFate // of the one that was asked about
@@ -147,7 +151,8 @@ func (f LeaseFacts) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, int64(f.Left)), f.Granter), f.After)
 	b = codec.AppendBytes(codec.AppendUint(append(b, byte(f.Fate)), f.Number), f.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
-	return codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt)
+	b = f.Decider.Append(codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt))
+	return codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless)
 }
 
 // ParseLeaseFacts decodes what LeaseFacts.Append wrote.
@@ -160,6 +165,9 @@ func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
 	}
 	if r.Len() > 0 { // since cluster version 10
 		f.Intent, f.GrantedAt = r.Uint(), r.Int()
+	}
+	if r.Len() > 0 {
+		f.Decider, f.Decides, f.Keyless = ReadLeasePart(&r), r.Bool(), r.Bool()
 	}
 	return f, r.Err()
 }
