@@ -16,17 +16,17 @@ import (
 //
 //  1. The router chooses a decider among them, and records an intent there, then at the home, and then at each holder.
 //     It seals the lease, and holds back every write and linearizable read of its keys.
-//  2. It sees that its client still waits. So any read that begins once the client has given up meets the intent, or its outcome.
+//  2. It reads the decider, which then takes the next step only if the client still waited. So any read that begins once the client has given up meets the intent, or its outcome.
 //  3. The decider ends its lease or part if it still has the intent. That is the client's own write, and decides it. Time takes the decider's intent away.
 //  4. The router ends the rest. So do their shards' leaders, which ask the decider what has come of each intent.
 //
 // Any read's revision settles a Revoke. So a shard that has keys on the lease, and is not the decider, answers no linearizable read
 // until it knows the outcome, or its own timer ends them. The decider waits for nobody, so it is the shard that could least afford to.
 const (
-	// The decider's intent lasts for leastIntent and two waits for the client, each of leastPatience and two round trips. Each try doubles both constants.
-	leastIntent, leastPatience = 500 * time.Millisecond, 50 * time.Millisecond
-	mostDoublings              = 2
-	mostPatience               = 2500 * time.Millisecond
+	// The decider's intent lasts for leastIntent, which each try doubles, and two round trips to the client.
+	leastIntent   = 550 * time.Millisecond
+	mostDoublings = 2
+	longestTrip   = 2500 * time.Millisecond
 	// decisionTime is how much later another shard's intent is overdue. The decider can elect another leader in it.
 	decisionTime = 3 * time.Second
 )
@@ -34,11 +34,11 @@ const (
 // An intent is one try to revoke a lease with parts.
 type intent struct {
 	Home
-	name              uint64
-	patience, lasting time.Duration
-	lease             shardapi.LeaseFacts
-	decider           shardapi.LeasePart   // with no Shard if that is the home
-	asked             []shardapi.LeasePart // the shards that may have it, the decider first
+	name    uint64
+	lasting time.Duration
+	lease   shardapi.LeaseFacts
+	decider shardapi.LeasePart   // with no Shard if that is the home
+	asked   []shardapi.LeasePart // the shards that may have it, the decider first
 }
 
 // revokeEverywhere returns LeaseChanged, in the reply or as the error, if it should be tried again. With an error, nothing has been revoked.
@@ -49,13 +49,10 @@ func (h Home) revokeEverywhere(ctx context.Context, t admission.Ticket, lease sh
 		return reply, left, err
 	}
 	trip, present := presence.Confirm(ctx) // no read should wait for a silent client
-	if !present || trip > mostPatience {
+	if !present || trip > longestTrip {
 		return reply, left, ShardError{h.Name, shardapi.Refused, time.Second}
 	}
-	doublings := min(try, mostDoublings)
-	i := intent{Home: h, name: rand.Uint64() | 1<<62, patience: min(leastPatience<<doublings+2*trip, mostPatience), lease: lease, decider: decider}
-	i.lasting = leastIntent<<doublings + 2*i.patience
-
+	i := intent{Home: h, name: rand.Uint64() | 1<<62, lasting: leastIntent<<min(try, mostDoublings) + 2*trip, lease: lease, decider: decider}
 	if err = i.record(ctx, t); err == nil {
 		reply, left, err = i.commit(ctx)
 	}
@@ -79,15 +76,13 @@ func (i *intent) record(ctx context.Context, t admission.Ticket) error {
 	recording, cancel = context.WithTimeout(recording, i.lasting)
 	defer cancel()
 	err := i.recordAtOthers(recording, t)
-	if err != nil && recording.Err() == nil {
-		return err
+	if err == nil {
+		_, _, err = i.Shards.look(recording, i.placeOf(i.decider))
 	}
-	waiting, cancel := context.WithTimeout(ctx, i.patience)
-	defer cancel()
-	if _, present := presence.Confirm(waiting); err != nil || !present {
+	if err != nil && recording.Err() != nil || ctx.Err() != nil {
 		return i.failure(shardapi.LeaseChanged)
 	}
-	return nil
+	return err
 }
 
 func (i *intent) recordAtOthers(ctx context.Context, t admission.Ticket) error {

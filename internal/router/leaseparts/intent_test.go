@@ -71,7 +71,7 @@ func killRouterAtEachStep(t *testing.T, decider string) {
 					t.Errorf("after %d steps, a read of %s would find the key of a revoked lease", steps, name)
 				}
 			}
-			c.pass(leastIntent + 2*leastPatience)
+			c.pass(leastIntent)
 			for _, name := range []string{"x", "y", "a"} {
 				if c.runAlone(func(ctx context.Context) { c.doChores(ctx, name) }); c.shards[name].UnsettledRevokes() != nil {
 					t.Errorf("after %d steps, the reads of %s go on waiting", steps, name)
