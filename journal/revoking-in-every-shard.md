@@ -37,3 +37,5 @@ Such a revision, or a watch's progress, may then come before the deletion. Only 
 - Other linearizable reads of its shards wait until the intent is overdue, which takes about 3.5 s. [Some wait less, or not at all](bugs/a-stalled-revoke-held-other-reads.md). Other writes do not wait.
 - While a striped shard has an intent, each linearizable read goes to its stripe's leader, which asks the ordering group itself.
 - A client whose ping is over 2.5 s is refused. It could not finish a Revoke before either.
+
+**Later,** [a holder could decide too](bugs/a-revision-left-a-revoke-open.md), and the other shards took the second option.

@@ -2,26 +2,29 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // guardLeases keeps a client from deleting a key by moving it to a lease that then ends. Where it is denied deletes,
-// it may put a key on a lease only if the key is new, or has a lease whose TTL is no longer.
+// it may put a key on a lease only if the key is new, or checkMove allows it.
 func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 	earlier := 0
 	for i := range spans {
 		if put := &spans[i]; put.Lease != 0 && !p.rules.Permits(trust.Identity(c.peer.TLS), access.Delete, put.Key, nil) {
 			c.guard = cmp.Or(c.guard, &guard{})
-			c.guard.keys = append(c.guard.keys, string(put.Key))
-			c.guard.marks = append(append(c.guard.marks, make([]byte, earlier-len(c.guard.marks))...), 1)
+			c.guard.puts = append(c.guard.puts, leasedPut{string(put.Key), put.Lease})
+			c.guard.marks = append(c.guard.marks, etcdwire.Guard{Put: earlier})
 		}
 		if spans[i].Put {
 			earlier++
@@ -32,13 +35,18 @@ func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 	}
 }
 
-// A guard has a write's shard make that check, in the write's own step.
-// Until an upgrade is final the shard cannot, and the router makes it by a read just before each attempt. That does not compare TTLs.
+// A guard has a write's shard refuse, in the write's own step, to take a key from any lease but the one that the router has checked.
+// Until an upgrade is final the shard cannot, and the router checks just before each attempt.
 type guard struct {
-	keys           []string
-	marks          []byte // see etcdwire.WithGuards
-	body           []byte // without those
+	puts           []leasedPut
+	marks          []etcdwire.Guard // one for each
+	body           []byte           // without those
 	byRead, passed bool
+}
+
+type leasedPut struct {
+	key   string
+	lease int64
 }
 
 // around returns the body of a write's next attempt, or false if that must wait for checkThenSend.
@@ -77,13 +85,58 @@ func (w *write) checkThenSend() {
 	}
 	w.readThen(shardapi.OpReadTxn, trial, func(reply shardapi.Reply) {
 		found := new(pb.TxnResponse)
-		if g.passed = proto.Unmarshal(reply.Body, found) == nil && !g.wouldMove(txn, found); g.passed {
-			w.claim.reading = etcdwire.NeverReads // since it has had its read
-			w.send(w.Op, w.Body)
-		} else {
+		moves := map[leasedPut]int64{}
+		if proto.Unmarshal(reply.Body, found) != nil || !g.findMoves(txn, found, moves) {
 			w.Done(shardapi.Reply{Code: shardapi.Denied})
+			return
 		}
+		for put, from := range moves {
+			if o := w.claim.shard.notInDoubt(w.checkMove(put, from)); o.code != shardapi.OK {
+				w.Done(shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter})
+				return
+			}
+		}
+		for i, put := range g.puts {
+			g.marks[i].From = moves[put]
+		}
+		g.passed, w.claim.reading = true, etcdwire.NeverReads // since it has had its read
+		w.send(w.Op, w.Body)
 	})
+}
+
+// checkMove lets a key leave a lease for one whose TTL is no lower, unless another identity has granted it, and may be renewing it.
+// Nobody renews the leases of Events, which pass between gateways and apiservers.
+func (w *write) checkMove(put leasedPut, from int64) error {
+	denied, s := outcome{code: shardapi.Denied}, w.claim.shard
+	if from == 0 {
+		return denied
+	}
+	ctx, cancel := context.WithDeadline(w.call.Context(), w.claim.limit())
+	defer cancel()
+	old, err := s.leases().Facts(ctx, from)
+	if err != nil {
+		return err
+	}
+	next, err := s.leases().Facts(ctx, put.lease)
+	if err == nil && next.TTL == 0 && w.leaseHome != nil {
+		next, err = w.leaseHome.leases().Facts(ctx, put.lease)
+	}
+	switch {
+	case err != nil:
+		return err
+	case next.Kind == shardapi.NoLease:
+		return outcome{code: shardapi.LeaseNotFound}
+	case next.TTL < old.TTL:
+		return denied
+	case old.Kind == shardapi.NoLease || strings.HasPrefix(put.key, s.router.cluster.EtcdPrefix+"events/"): // the first has taken the key with it
+		return nil
+	case old.Home != "":
+		old, err = leaseparts.Home{Name: old.Home, Shards: s.leases().Shards}.Facts(ctx, from)
+	}
+	if err == nil && old.Granter != granterOf(trust.Identity(w.claim.peer.TLS)) {
+		return denied
+	}
+	return err
 }
 
 // trialOf returns a Txn that takes the same path, and only finds the lease of each operation's key.
@@ -103,21 +156,23 @@ func trialOf(txn *pb.TxnRequest) *pb.TxnRequest {
 	return &pb.TxnRequest{Compare: txn.Compare, Success: branch(txn.Success), Failure: branch(txn.Failure)}
 }
 
-// wouldMove is given the response to a Txn's trial.
-func (g *guard) wouldMove(txn *pb.TxnRequest, found *pb.TxnResponse) bool {
+// findMoves is given the response to a Txn's trial, and notes the lease that each guarded put would take its key from. It reports whether the response fits.
+func (g *guard) findMoves(txn *pb.TxnRequest, found *pb.TxnResponse, moves map[leasedPut]int64) bool {
 	ops := txn.GetFailure()
 	if found.GetSucceeded() {
 		ops = txn.GetSuccess()
 	}
 	if len(ops) != len(found.GetResponses()) {
-		return true
+		return false
 	}
 	for i, op := range ops {
-		put, kvs := op.GetRequestPut(), found.Responses[i].GetResponseRange().GetKvs()
-		moves := put.GetLease() != 0 && len(kvs) > 0 && kvs[0].Lease == 0 && slices.Contains(g.keys, string(put.Key))
-		if moves || g.wouldMove(op.GetRequestTxn(), found.Responses[i].GetResponseTxn()) {
-			return true
+		put, kvs := leasedPut{string(op.GetRequestPut().GetKey()), op.GetRequestPut().GetLease()}, found.Responses[i].GetResponseRange().GetKvs()
+		if len(kvs) > 0 && kvs[0].Lease != put.lease && slices.Contains(g.puts, put) {
+			moves[put] = kvs[0].Lease
+		}
+		if !g.findMoves(op.GetRequestTxn(), found.Responses[i].GetResponseTxn(), moves) {
+			return false
 		}
 	}
-	return false
+	return true
 }

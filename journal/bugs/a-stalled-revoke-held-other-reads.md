@@ -17,3 +17,5 @@ We did not let them go on: a read at their revision would show keys that a cance
 In one run each on a busy machine, the tester's slowest get fell from 577 to 70 ms with the pauses, and from 560 to 151 ms with the dead router.
 
 **Cost.** In a critical shard, a get of another key no longer settles a Revoke that has taken over 50 ms since a read met it. Speed was not measured.
+
+**Later,** [the decider stopped waiting at all](a-revision-left-a-revoke-open.md), and the 50 ms went, with their two tests.

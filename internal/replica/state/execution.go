@@ -186,7 +186,7 @@ func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
 				code = shardapi.LeaseNotFound
 			}
 			if code == shardapi.OK {
-				code = x.checkPut(op)
+				code = x.checkPut(i)
 			}
 		case etcdwire.Range:
 			mayBeLarge = mayBeLarge || len(op.End) > 0
@@ -214,8 +214,8 @@ func (x *execution) checkRevision(revision, oldest int64) shardapi.Code {
 	return shardapi.OK
 }
 
-func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
-	switch {
+func (x *execution) checkPut(i int) shardapi.Code {
+	switch op := &x.request.Ops[i]; {
 	case !x.store.dictionaries.mayStore(op.Value, op.Packed):
 		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leases.exists(op.Lease):
@@ -225,18 +225,18 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound
 	case op.Guarded:
-		if old := x.store.db.Latest(op.Key); old != nil && x.store.leases.shortens(old.Lease(), op.Lease) {
+		if old := x.store.db.Latest(op.Key); old != nil && (!x.request.MayMove(i, old.Lease()) || x.store.leases.shortens(old.Lease(), op.Lease)) {
 			return shardapi.KeyGuarded
 		}
 	}
 	return shardapi.OK
 }
 
-// shortens reports whether a key would get a lower TTL by a change of lease. A stripe does not know a part's, and lets that pass.
+// shortens reports whether a key would get a lower TTL by a change of lease. A stripe does not know a part's, and leaves that to the router.
 func (ls *leases) shortens(from, to int64) bool {
 	old, _ := ls.get(from)
 	next, _ := ls.get(to)
-	return from == 0 || next.ttl != 0 && next.ttl < old.ttl
+	return next.ttl != 0 && next.ttl < old.ttl
 }
 
 // tooLarge judges the size of the reply before any of it is built, so that a

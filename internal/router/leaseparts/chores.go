@@ -21,7 +21,7 @@ import (
 // delays say what waits while a chore fails.
 var delays = map[shardapi.LeaseChore]string{
 	shardapi.TimeParts:     "some keys cannot expire until the shards that granted their leases answer",
-	shardapi.SettleIntents: "a Revoke cannot be finished until the shard that granted its lease answers",
+	shardapi.SettleIntents: "a Revoke cannot be finished until the shard that decides it answers",
 	shardapi.ForgetParts:   "some expired leases are kept until the shards with their keys answer",
 	shardapi.ListParts:     "some leases from before a restore or recovery cannot be renewed until every shard answers",
 }

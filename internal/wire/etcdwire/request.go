@@ -94,7 +94,8 @@ type Span struct {
 type Request struct {
 	Ops       []Op // Ops[0] is the request itself; each Txn is followed by what it holds
 	Compares  []Compare
-	HasGuards bool // which only a router may add
+	HasGuards bool          // which only a router may add
+	movable   map[int]int64 // each Guard.From, by the place of its put in Ops
 
 	spans         []Span
 	puts, deletes int
