@@ -109,12 +109,13 @@ func TestRecoverUsesTheLogsOfAGrowthThatTheCatalogForgot(t *testing.T) {
 	expect(t, client, "/registry/pods/n/a", "v")
 }
 
-// c misses that d is added and gets one replica of three, so nothing that answers knows of d.
-func TestRecoverNoticesAnAddedMachineThatHasTheBestLog(t *testing.T) {
-	t.Parallel()
+// moveAReplicaToD has c miss that d is added, and gets one replica of three and a new key. d is then off, and a and b are wiped.
+// It also returns the file from before that.
+func moveAReplicaToD(t *testing.T) (_ *fleet, _ *clientv3.Client, oldFile string) {
 	f, client := foundThree(t, "default")
 	put(t, client, "old", "v")
 	f.change("check")
+	oldFile = read(t, f.ConfigFile)
 	f.stop("c")
 	f.add("d")
 	f.change("apply")
@@ -122,7 +123,65 @@ func TestRecoverNoticesAnAddedMachineThatHasTheBestLog(t *testing.T) {
 	put(t, client, "new", "v")
 	f.change("check")
 	f.stop("d")
-	f.loseAAndB()
+	f.wipe("a", "b")
+	return f, client, oldFile
+}
+
+// Only the file that b is started with knows of d.
+func TestRecoverNoticesAnAddedMachineThatHasTheBestLog(t *testing.T) {
+	t.Parallel()
+	f, client, oldFile := moveAReplicaToD(t)
+	f.startFrom(oldFile, "c")
+	f.startFrom(oldFile, "a")
+	f.start("b")
+	f.awaitReplicasOn("c", "a", "b")
+	onC := filepath.Join(f.Dir, "c")
+	refused(t, f.Cluster, "do not answer (d)", "recover", "--shard", "default", "--accept-data-loss", "--dir", onC)
+	refused(t, f.Cluster, "d: is in a cluster file", "recover", "--catalog", "--dir", onC)
+	f.start("d")
+	for _, name := range []string{"a", "b", "c"} {
+		f.waitUntil(name+" to hear of d", func() bool { return f.fileOn(name).Machine("d") != nil })
+	}
+	f.awaitReplicasOn("d", "a", "b")
+	f.recoverOnC("--shard", "default")
+	expect(t, client, "old", "v")
+	expect(t, client, "new", "v")
+}
+
+// c's supervisor hangs while its replica runs on, so only that one's log knows of d.
+func TestRecoverNoticesAVoterThatOnlyALogHas(t *testing.T) {
+	t.Parallel()
+	f, _ := foundThree(t, "default")
+	f.stop("c")
+	f.startDoomed("c")
+	f.waitReady()
+	oldFile, onC := read(t, f.ConfigFile), f.statusOn("c")
+	f.pauseSupervisors("c")
+	f.add("d")
+	f.push(f.file())
+	f.push(f.edited(topology.MoveReplica("default-2", "d")))
+	f.waitUntil("c's log to have the new voter", func() bool {
+		return slices.ContainsFunc(f.ownStatus(f.file().Replica("default-3")).Voters, func(id uint64) bool { return id > 3 })
+	})
+	f.cutPower(onC, "c")
+	f.stop("d")
+	f.wipe("a", "b")
+	for _, name := range []string{"c", "a", "b"} {
+		f.startFrom(oldFile, name)
+	}
+	f.awaitReplicasOn("c", "a", "b")
+	refused(t, f.Cluster, "has a voter that its last copy lacks", "recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
+}
+
+// Every file and disk that is left is as if d had never been added.
+func TestRecoverNoticesAnAddedMachineThatLeftNoTrace(t *testing.T) {
+	t.Parallel()
+	f, client, oldFile := moveAReplicaToD(t)
+	for _, name := range []string{"c", "a", "b"} {
+		f.startFrom(oldFile, name)
+	}
+	f.awaitReplicasOn("c", "a", "b")
+	refused(t, f.Cluster, "a machine that was added later", "recover", "--shard", "default", "--dir", filepath.Join(f.Dir, "c"))
 	f.recoverOnC("--shard", "default")
 	f.start("d")
 	expect(t, client, "old", "v")
@@ -130,7 +189,7 @@ func TestRecoverNoticesAnAddedMachineThatHasTheBestLog(t *testing.T) {
 	if len(list(t, client, "new").Kvs) == 0 {
 		lost = errors.New("a write that d has is gone")
 	}
-	knownbug.Shows(t, "a recovery overlooks a silent machine that its copy of the catalog lacks", lost)
+	knownbug.Shows(t, "a recovery overlooks a silent machine of which no trace is left", lost)
 }
 
 func TestARecoveryServesNothingThatTheCallersFileDenies(t *testing.T) {

@@ -25,20 +25,31 @@ func afterAPowerCut(t *testing.T, settings string) *fleet {
 	run(t, f.Cluster, "plan", f.ConfigFile)
 	machines := []string{"a", "b", "c"}
 	for _, name := range machines {
-		f.hosts[name] = f.Spawn(append([]string{f.Executable}, f.args(name, "--init")...)...) // start would expect it to end cleanly
-		t.Cleanup(func() { f.hosts[name].Signal(syscall.SIGTERM); _ = f.hosts[name].Wait() })
+		f.startDoomed(name, "--init")
 	}
 	f.waitReady()
 	put(t, f.leaseClient(), savedLease, "saved")
 	for _, name := range machines {
-		f.signalMachine(f.statusOn(name), name, syscall.SIGKILL)
-		f.waitUntil(name+" to be dark", func() bool {
-			return !slices.ContainsFunc(harness.Processes(f.statusOn(name)), func(p adminapi.ProcessStatus) bool { return p.PID != 0 })
-		})
-		check(t, host.Release(filepath.Join(f.Dir, name)))
+		f.cutPower(f.statusOn(name), name)
 	}
 	f.start("a")
 	return f
+}
+
+// startDoomed is start for a machine that will not end cleanly.
+func (f *fleet) startDoomed(name string, more ...string) {
+	p := f.Spawn(append([]string{f.Executable}, f.args(name, more...)...)...)
+	f.hosts[name] = p
+	f.t.Cleanup(func() { p.Signal(syscall.SIGTERM); _ = p.Wait() })
+}
+
+func (f *fleet) cutPower(status adminapi.Status, name string) {
+	f.signalMachine(status, name, syscall.SIGKILL)
+	_ = f.hosts[name].Wait() // it was killed
+	f.waitUntil(name+" to be dark", func() bool {
+		return !slices.ContainsFunc(harness.Processes(f.statusOn(name)), func(p adminapi.ProcessStatus) bool { return p.PID != 0 })
+	})
+	check(f.t, host.Release(filepath.Join(f.Dir, name)))
 }
 
 // leaseClient returns a client of one router, once that has heard of the lease shard's leader.

@@ -39,6 +39,11 @@ func (m *Machine) Drained() bool { return m.runs == runsNothing }
 // RunsOnlyRouters reports whether the file keeps replicas off the machine.
 func (m *Machine) RunsOnlyRouters() bool { return m.runs == runsRouters }
 
+// CanHoldReplicas reports whether a machine has a replica, or may be given one.
+func (c *Cluster) CanHoldReplicas(m *Machine) bool {
+	return !m.RunsOnlyRouters() || slices.Contains(c.Stores(), m)
+}
+
 // repin gives a process other entries in a placement. Its ports for which there are none are left open.
 func (c *Cluster) repin(placement map[string]string, id string, pins Pins) {
 	for name := range c.PinsOf(id) {

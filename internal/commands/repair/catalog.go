@@ -61,8 +61,11 @@ func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss boo
 		}
 	}
 	best := catalog.Latest(ctx)
-	// The caller's file may have new addresses, and the catalog's may have more machines.
-	supervisors := client.Patient().Supervisors(ctx, slices.Concat(client.Cluster.Machines, client.AsRunning(ctx).Cluster.Machines))
+	found, err := takeCensus(ctx, client, best.State)
+	if err != nil {
+		return err
+	}
+	supervisors := found.supervisors
 	for _, name := range best.State.Seats() {
 		s, answers := supervisors[name]
 		if !answers || s.IsNew() || s.State.Lineage != best.State.Lineage {
@@ -74,11 +77,12 @@ func RecoverCatalog(ctx context.Context, client *adminapi.Client, acceptLoss boo
 			best = s
 		}
 	}
+	found.tellUnheard(progress)
+	tellLimit(best.Machine, progress)
 	if !acceptLoss {
 		return fmt.Errorf("%w: to restart the catalog from the copy on %s, see that the missing machines stay off, and repeat with --accept-data-loss", errUnconfirmed, best.Machine)
 	}
-	best, err := catalog.CopyOn(ctx, best)
-	if err != nil {
+	if best, err = catalog.CopyOn(ctx, best); err != nil {
 		return err
 	}
 	for _, name := range withLaterCopies(supervisors, best.State) {

@@ -20,25 +20,31 @@ import (
 // the machines are asked for those of later members, and each such member gets its seat back.
 
 // isEmpty reports whether every replica of a group answers that it has no log.
-func isEmpty(ctx context.Context, client *adminapi.Client, group *topology.Shard) bool {
-	return !slices.ContainsFunc(survey(ctx, client, group), func(s *replica.Status) bool { return s == nil || s.LogClosed || s.LastIndex > 0 })
+func isEmpty(statuses []*replica.Status) bool {
+	return !slices.ContainsFunc(statuses, func(s *replica.Status) bool { return s == nil || s.LogClosed || s.LastIndex > 0 })
 }
 
 // reseatMoved does that for each of a shard's groups. own may list machines that the catalog has forgotten.
-func reseatMoved(ctx context.Context, own *adminapi.Client, name string, acceptLoss bool, progress io.Writer) error {
+func reseatMoved(ctx context.Context, own *adminapi.Client, state catalog.State, name string, acceptLoss bool, progress io.Writer) error {
 	client, err := own.Current(ctx)
 	if err != nil || client.Cluster.Shard(name) == nil {
 		return err
 	}
 	shard := client.Cluster.Shard(name)
-	supervisors := sync.OnceValue(func() map[string]adminapi.Supervisor {
-		return client.Patient().Supervisors(ctx, slices.Concat(own.Cluster.Machines, client.Cluster.Machines))
+	machines := sync.OnceValues(func() (census, error) {
+		found, err := takeCensus(ctx, own, state)
+		found.tellUnheard(progress)
+		return found, err
 	})
 	for _, group := range slices.Concat([]*topology.Shard{shard}, shard.Stripes) {
 		if leads(ctx, client, group, always) {
 			continue
 		}
-		moved, err := findMoved(ctx, client, supervisors(), group)
+		found, err := machines()
+		if err != nil {
+			return err
+		}
+		moved, err := findMoved(ctx, client, found.supervisors, group)
 		if err != nil {
 			return err
 		} else if len(moved) == 0 {
@@ -77,10 +83,7 @@ type movedLog struct {
 
 // findMoved returns the idle log of each seat's latest member, if that is later than the file's.
 func findMoved(ctx context.Context, client *adminapi.Client, supervisors map[string]adminapi.Supervisor, group *topology.Shard) (moved []movedLog, _ error) {
-	listed, latest := map[int]uint64{}, map[int]movedLog{}
-	for _, r := range group.Replicas {
-		listed[roster.Seat(r.RaftID)] = max(listed[roster.Seat(r.RaftID)], r.RaftID)
-	}
+	listed, latest := latestBySeat(group), map[int]movedLog{}
 	for name, s := range supervisors {
 		logs, err := client.IdleLogs(ctx, s, group.Name)
 		if err != nil {

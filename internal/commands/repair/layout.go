@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
 )
 
 // A recovery takes a shard's members and stripes from the catalog. A copy with no quorum behind it may have missed a change, of any shard.
@@ -23,7 +24,7 @@ import (
 func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
 	latest := own.Catalog().Latest(ctx)
 	if latest.Leads {
-		if err := reseatMoved(ctx, own, name, acceptLoss, progress); err != nil {
+		if err := reseatMoved(ctx, own, latest.State, name, acceptLoss, progress); err != nil {
 			return nil, err
 		}
 	}
@@ -51,6 +52,7 @@ func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acc
 	}
 	switch {
 	case !acceptLoss:
+		tellLimit(latest.Machine, progress)
 		return nil, err
 	case doubt == nil && IsCatalogLost(ctx, current):
 		if err := RecoverCatalog(ctx, own, true, progress); err != nil {
@@ -75,14 +77,17 @@ func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State, nam
 	if outdated {
 		machines = slices.Concat(machines, own.Cluster.Machines)
 	}
-	supervisors := own.Patient().Supervisors(ctx, slices.Concat(file.Machines, own.Cluster.Machines))
-	if later := withLaterCopies(supervisors, state); len(later) > 0 {
+	found, err := takeCensus(ctx, own, state)
+	if err != nil {
+		return err
+	}
+	if later := withLaterCopies(found.supervisors, state); len(later) > 0 {
 		return fmt.Errorf("%s has a later copy of the catalog, which the other machines have yet to take: try again", later[0])
 	}
-	var silent []string
+	silent := found.unheard
 	for _, m := range machines {
-		counts := !m.RunsOnlyRouters() || slices.Contains(file.Stores(), m) || isInSplit(file, name)
-		if _, answers := supervisors[m.Name]; counts && !answers && !slices.Contains(silent, m.Name) {
+		counts := file.CanHoldReplicas(m) || isInSplit(file, name)
+		if _, answers := found.supervisors[m.Name]; counts && !answers && !slices.Contains(silent, m.Name) {
 			silent = append(silent, m.Name)
 		}
 	}
@@ -96,21 +101,25 @@ func vetCopy(ctx context.Context, own *adminapi.Client, state catalog.State, nam
 	case outdated && len(notShutOut(state, own.Cluster.Removed)) > 0:
 		return errCopyLacks("a machine's removal")
 	}
-	if empty := findEmpty(ctx, own.AsRunning(ctx)); empty != nil {
-		return fmt.Errorf("the catalog has no quorum, and %s has no data where its last copy says, so it may have moved to a machine that was added later. "+
-			"Nothing was changed: start any such machine. If none is left, first run `keyspace recover --catalog`", empty.Name)
+	if sign := signOfMove(ctx, own.AsRunning(ctx)); sign != "" {
+		return fmt.Errorf("the catalog has no quorum, and %s, so it may have moved to a machine that was added later. "+
+			"Nothing was changed: start any such machine. If none is left, first run `keyspace recover --catalog`", sign)
 	}
 	return nil
 }
 
-// findEmpty returns a shard of which every replica answers that it has no log, or nil.
-func findEmpty(ctx context.Context, client *adminapi.Client) *topology.Shard {
-	for _, shard := range client.Cluster.Shards {
-		if shard.Whole == nil && shard.Split != topology.Copying && isEmpty(ctx, client, shard) {
-			return shard
+// signOfMove says how the logs of some group disagree with the file, or returns "".
+func signOfMove(ctx context.Context, client *adminapi.Client) string {
+	for _, group := range client.Cluster.Shards {
+		statuses := survey(ctx, client, group)
+		switch {
+		case group.Whole == nil && group.Split != topology.Copying && isEmpty(statuses):
+			return group.Name + " has no data where its last copy says"
+		case slices.ContainsFunc(statuses, func(s *replica.Status) bool { return s != nil && unlistedVoter(group, s) != "" }):
+			return group.Name + " has a voter that its last copy lacks"
 		}
 	}
-	return nil
+	return ""
 }
 
 func errCopyLacks(what string) error {

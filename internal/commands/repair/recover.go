@@ -72,6 +72,9 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 		if onlyRestored(s) {
 			say("%s: holds the backup %016x, and has not served since it was restored", s.ID, s.Origin)
 		}
+		if voter := unlistedVoter(shard, s); voter != "" {
+			say("%s: knows of a later %s than the catalog does; writes that only that one holds would be lost", s.ID, voter)
+		}
 		if s.Gap {
 			say("%s: also holds later writes, which it cannot use without the entries that it missed; choosing it loses them", s.ID)
 		}
