@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -31,7 +32,10 @@ func TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite(t *testing.T) {
 	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-1")))
 	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-2")))
 	c.Restart("leases-s0-1", "leases-s0-2", "leases-s0-3")
-	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	said := run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	if !strings.Contains(said, "keys that leases-s0 has changed") || strings.Contains(said, "keys that leases-s1") {
+		t.Errorf("recover does not say whose keys are in doubt:\n%s", said)
+	}
 	c.WaitReady()
 	got, err := client.Get(patient(t), keys[0])
 	check(t, err)

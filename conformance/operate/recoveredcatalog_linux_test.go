@@ -23,18 +23,27 @@ func (f *fleet) loseAAndB() {
 	f.awaitReplicasOn("c", "a", "b")
 }
 
+func (f *fleet) startThreeFrom(oldFile string) {
+	for _, name := range []string{"c", "a", "b"} {
+		f.startFrom(oldFile, name)
+	}
+	f.awaitReplicasOn("c", "a", "b")
+}
+
 // missAMoveToD has c miss that d is added, and gets the only replica of pods. d is then off.
 func missAMoveToD(t *testing.T) (*fleet, *clientv3.Client) {
 	f, client := foundThree(t, "{name: pods, replicas: 1}")
 	f.change("move-replica", "pods-1", "b")
 	f.change("check")
+	oldFile := read(t, f.ConfigFile)
 	f.stop("c")
 	f.add("d")
 	f.change("apply")
 	f.change("move-replica", "pods-1", "d")
 	put(t, client, "/registry/pods/n/a", "v")
 	f.stop("d")
-	f.loseAAndB()
+	f.wipe("a", "b")
+	f.startThreeFrom(oldFile)
 	f.waitUntil("pods-1 to start on b", func() bool {
 		s := f.ownStatus(f.fileOn("c").Replica("pods-1"))
 		return s.ID != "" && !s.LogClosed
@@ -166,10 +175,7 @@ func TestRecoverNoticesAVoterThatOnlyALogHas(t *testing.T) {
 	f.cutPower(onC, "c")
 	f.stop("d")
 	f.wipe("a", "b")
-	for _, name := range []string{"c", "a", "b"} {
-		f.startFrom(oldFile, name)
-	}
-	f.awaitReplicasOn("c", "a", "b")
+	f.startThreeFrom(oldFile)
 	refused(t, f.Cluster, "has a voter that its last copy lacks", "recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
 }
 
@@ -177,10 +183,7 @@ func TestRecoverNoticesAVoterThatOnlyALogHas(t *testing.T) {
 func TestRecoverNoticesAnAddedMachineThatLeftNoTrace(t *testing.T) {
 	t.Parallel()
 	f, client, oldFile := moveAReplicaToD(t)
-	for _, name := range []string{"c", "a", "b"} {
-		f.startFrom(oldFile, name)
-	}
-	f.awaitReplicasOn("c", "a", "b")
+	f.startThreeFrom(oldFile)
 	refused(t, f.Cluster, "a machine that was added later", "recover", "--shard", "default", "--dir", filepath.Join(f.Dir, "c"))
 	f.recoverOnC("--shard", "default")
 	f.start("d")

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -124,17 +123,16 @@ func TestRecoverRunsNoWriteThatAReadHasSettled(t *testing.T) {
 	put(t, client, "/untouched", "v")
 	const end = "/k-stranded"
 	recoverFromIt := strand(t, c, client, clientv3.OpDelete("/k", clientv3.WithRange(end)))
-	logs, _ := filepath.Glob(filepath.Join(c.Dir, "data", "default-*", "*")) // the pattern is sound
-	stranded := slices.ContainsFunc(logs, func(name string) bool {
-		content, _ := os.ReadFile(name) // a running replica may have removed it
-		return strings.Contains(string(content), end)
-	})
+	stranded := isStranded(c, end)
 	expect(t, client, "/k", "v")
-	recoverFromIt()
+	said := recoverFromIt()
 	expect(t, client, "/untouched", "v")
 	if !stranded { // the leader had resigned before the delete came
 		expect(t, client, "/k", "v")
 		return
+	}
+	if !strings.Contains(said, `"/k" is gone, but in doubt`) || strings.Contains(said, "/untouched") {
+		t.Errorf("recover does not name just the deleted key:\n%s", said)
 	}
 	var ran error
 	if len(list(t, client, "/k").Kvs) == 0 {

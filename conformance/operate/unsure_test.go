@@ -2,9 +2,11 @@ package operate
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,6 +42,15 @@ func strand(t *testing.T, c *harness.Cluster, client *clientv3.Client, write cli
 	}
 }
 
+// isStranded reports whether a log has the write with some text. It has not if the leader resigned before the write came.
+func isStranded(c *harness.Cluster, text string) bool {
+	logs, _ := filepath.Glob(filepath.Join(c.Dir, "data", "default-*", "*")) // the pattern is sound
+	return slices.ContainsFunc(logs, func(name string) bool {
+		content, _ := os.ReadFile(name) // a running replica may have removed it
+		return strings.Contains(string(content), text)
+	})
+}
+
 func TestRecoverGivesNoRevisionASecondValue(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
@@ -72,17 +83,25 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	recoverFromIt := strand(t, c, client, clientv3.OpPut("/k", "timed out"))
 	seen, err := client.Put(patient(t), "/k", "acknowledged")
 	check(t, err)
-	recoverFromIt()
+	stranded := isStranded(c, "timed out")
+	said := recoverFromIt()
 
 	expect(t, client, "/sure", "v")
-	var shared error
-	for _, kv := range list(t, client, "/k").Kvs { // none if the leader had resigned before the put came
-		if kv.ModRevision <= seen.Header.Revision {
-			t.Errorf("%v has a mod_revision that clients have seen", kv)
-		}
-		if kv.CreateRevision == seen.Header.Revision {
-			shared = errors.New("the key that timed out has the lost key's create_revision")
-		}
+	kvs := list(t, client, "/k").Kvs
+	if stranded != (len(kvs) == 1) {
+		t.Fatalf("the shard has %v, and whether the put was logged is %v", kvs, stranded)
+	} else if !stranded {
+		return
 	}
-	knownbug.MayShow(t, "A key whose create timed out can pass for one that was lost", shared)
+	if kvs[0].ModRevision <= seen.Header.Revision {
+		t.Errorf("%v has a mod_revision that clients have seen", kvs[0])
+	}
+	if !strings.Contains(said, fmt.Sprintf("from %d to %[1]d are in doubt", kvs[0].ModRevision)) {
+		t.Errorf("%v passes for settled:\n%s", kvs[0], said)
+	}
+	var shared error
+	if kvs[0].CreateRevision == seen.Header.Revision {
+		shared = errors.New("the key that timed out has the lost key's create_revision")
+	}
+	knownbug.Shows(t, "A key whose create timed out can pass for one that was lost", shared)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,6 +30,9 @@ func (p *process) addOverrideRoutes() {
 		}
 		force(w, r)
 		return nil
+	}))
+	p.Admin.HandleFunc("GET /unsure", p.withCore(func(c *core, w http.ResponseWriter, _ *http.Request) error {
+		return json.NewEncoder(w).Encode(c.store.Load().Unsure())
 	}))
 	p.Admin.HandleFunc("POST /yield", p.override(func(c *core, epoch uint64) error { return c.node.Yield(epoch) }))
 	p.Admin.HandleFunc("POST /begin-empty", p.override(func(c *core, epoch uint64) error {

@@ -12,7 +12,6 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -111,7 +110,11 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
-	return awaitRecovery(ctx, client, shard, say)
+	if err := awaitRecovery(ctx, client, shard, say); err != nil {
+		return err
+	}
+	tellDoubts(ctx, client, shard.Replicas[best], statuses[best], epoch, say)
+	return nil
 }
 
 // force makes a replica's log the shard's. One that has a gap refuses until it has dropped what follows that, and read its log again.
@@ -157,9 +160,6 @@ func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology
 		leader, status, err := AwaitLeader(ctx, client, shard)
 		if err == nil {
 			say("%s leads %s at revision %d; every client will list afresh", leader.ID, shard.Name, status.Revision)
-			if began := int64(status.Epoch) << shardapi.EpochShift; shard.Whole == nil && len(shard.Stripes) == 0 && status.CompactRevision > began {
-				say("keys with a mod_revision from %d to %d are in doubt: their last writes may have timed out", began+1, status.CompactRevision)
-			}
 			return nil
 		}
 		if ctx.Err() != nil {

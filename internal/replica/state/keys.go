@@ -14,7 +14,8 @@ type keys struct {
 	db       *mvcc.DB
 	timeline timeline
 	digests  digests
-	ofStripe bool // its revisions come from an ordering group
+	unsure   Unsure // is in no snapshot
+	ofStripe bool   // its revisions come from an ordering group
 }
 
 // A position is how far a store has come.

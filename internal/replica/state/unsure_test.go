@@ -1,11 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -23,4 +25,21 @@ func TestARecoveryKeepsThePlacesInALock(t *testing.T) {
 	}
 	same(t, "the holder's create_revision", ahead[0].CreateRevision, holder)
 	same(t, "its mod_revision is of the new epoch", ahead[0].ModRevision > 1<<epochShift, true)
+}
+
+func TestARecoveryNamesTheKeysWhoseDeletesItIsUnsureOf(t *testing.T) {
+	s := newShard(t)
+	s.version = redatesUnsure
+	remove := func(key string) {
+		s.put(key, nil, 0)
+		s.do(shardapi.OpDeleteRange, etcdwire.AppendBytes(nil, 1, []byte(key)), shardapi.OK)
+	}
+	remove("surely gone")
+	sure := s.Stats().Revision
+	remove("gone")
+	remove("back")
+	s.put("back", nil, 0)
+	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), sure), shardapi.OK)
+	last := s.Stats().Revision
+	same(t, "what is unsure", fmt.Sprint(s.Unsure()), fmt.Sprint(Unsure{Epoch: 1, First: last, Last: last, Deletes: 1, Deleted: [][]byte{[]byte("gone")}}))
 }
