@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -59,6 +60,27 @@ func TestASurvivorThatMissedAChangeOfStripesKeepsItsKeys(t *testing.T) {
 
 func TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes(t *testing.T) {
 	t.Parallel()
+	loseANewStripeAtTheSwitch(t, false)
+}
+
+func TestANewStripeThatIsLostAtTheSwitchCopiesAnewAfterACompaction(t *testing.T) {
+	t.Parallel()
+	loseANewStripeAtTheSwitch(t, true)
+}
+
+// dropHistory returns once no stripe that serves can give a mirror the changes before a revision.
+func (f *fleet) dropHistory(client *clientv3.Client, file *topology.Cluster, revision int64) {
+	_, err := client.Compact(patient(f.t), revision)
+	check(f.t, err)
+	read := shardclient.Read{Op: shardapi.OpMirrorRead, Body: shardapi.MirrorRead{From: revision - 1, Stripes: 1}.Append(nil)}
+	for _, stripe := range file.Default().Stripes {
+		old := shardclient.ForCommand(file, stripe, nil)
+		f.waitUntil("the history to go", func() bool { return old.Read(patient(f.t), read).Code == shardapi.Compacted })
+		old.Close()
+	}
+}
+
+func loseANewStripeAtTheSwitch(t *testing.T, compact bool) {
 	f := foundStriped(t, 2)
 	client := f.Dial(nil, f.waitReady().Endpoints...)
 	dice := rand.New(rand.NewPCG(9, 10))
@@ -96,6 +118,9 @@ func TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes(t *testing.T) {
 	f.waitUntil("the old stripes", func() bool { _, err = client.Get(patient(t), "/a/", clientv3.WithPrefix()); return err == nil })
 	stir(t, client, dice, lease.ID)
 	want, revision := liveKeys(t, client, "/a/")
+	if compact {
+		f.dropHistory(client, file, revision)
+	}
 	tellUntil(shardapi.OpFence, shardapi.Fence{Keys: unused, Level: shardapi.Open}.Append(nil), shardapi.OK)
 	level := shardapi.MirrorNote{Edition: lost.Edition, Stripe: lost.Stripe, Kept: -1, Through: revision}
 	tellUntil(shardapi.OpNoteMirror, level.Append(nil), shardapi.Superseded) // as if the stripe had been level just before it was lost, so the shard switches

@@ -106,7 +106,7 @@ func finishSwitch(ctx context.Context, client *adminapi.Client, shard *topology.
 			return err
 		}
 		if !soon(ctx, func() bool { return leads(ctx, client, spare, func(s *replica.Status) bool { return s.Opened }) }) {
-			return errors.New("it runs again, and has yet to fetch its keys from the old stripes: see `keyspace status`. If it was too far behind for that, restore a backup")
+			return errors.New("it runs again, and has yet to fetch its keys from the old stripes: see `keyspace status`, and run this command again once it has them")
 		}
 		return nil
 	})

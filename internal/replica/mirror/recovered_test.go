@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -18,6 +17,7 @@ func TestANewStripeOpensFromASurvivorThatStoppedMidCopy(t *testing.T) {
 		c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("key")))
 		c.do(shardapi.OpNewEpoch, codec.AppendUint(nil, 1)) // drops the history, so the stripe must first copy keys
 		c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("later")))
+		c.grant(7, 60)
 		c.do(shardapi.OpPlanEdition, edition.Append(nil))
 		opens := func() bool {
 			for range 20 {
@@ -40,11 +40,20 @@ func TestANewStripeOpensFromASurvivorThatStoppedMidCopy(t *testing.T) {
 		if c.stripe = survivor; !opens() {
 			return errors.New("it does not open")
 		}
+		c.learn()
+		if c.stripe.Stats().Keys != 2 || c.stripe.WouldAddLease(7) {
+			return errors.New("it lacks a key, or the lease")
+		}
 		return nil
 	}
-	if err := openFrom(func(at shardapi.MirrorPlace) bool { return at.Exact }); err != nil {
-		t.Fatal(err)
+	for name, stops := range map[string]func(shardapi.MirrorPlace) bool{
+		"before it began":      func(shardapi.MirrorPlace) bool { return true },
+		"before its leases":    func(at shardapi.MirrorPlace) bool { return len(at.Cursor) > 0 },
+		"before its keys":      func(at shardapi.MirrorPlace) bool { return at.Leased },
+		"with all but the end": func(at shardapi.MirrorPlace) bool { return at.Exact },
+	} {
+		if err := openFrom(stops); err != nil {
+			t.Errorf("it stopped %s: %v", name, err)
+		}
 	}
-	stuck := openFrom(func(at shardapi.MirrorPlace) bool { return len(at.Cursor) > 0 })
-	knownbug.Shows(t, "a new stripe whose survivor had not finished copying needs a restore", stuck)
 }

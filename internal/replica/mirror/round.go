@@ -51,13 +51,13 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 	at, isMirror := p.Mirror()
 	kept, revision := p.History()
 	r := Round{shard: shard, at: at, switched: shard.Serving == p.Edition}
+	if r.switched { // the sources have stopped there. Only a recovery leaves a mirror more to do than to replay the last changes
+		r.shard.Revision, r.shard.Compacted = shard.SwitchedAt, min(shard.Compacted, shard.SwitchedAt)
+	}
 	r.note = shardapi.MirrorNote{Edition: p.Edition, Stripe: p.Stripe, Epoch: p.Epoch, Kept: kept, Through: at.Next - 1}
 	switch {
 	case !isMirror || shard.Planned != p.Edition || r.switched && shard.SwitchedAt == 0:
-	case r.switched && at.Exact:
-		r.replay(shard.SwitchedAt)
-	case r.switched: // only a recovery takes a mirror back so far
-	case at.Next == 0 || at.Next < shard.Kept: // a recovery of any source moves Kept past all that it may have lost
+	case at.Next == 0 || at.Next < shard.Kept && !r.switched: // a recovery of any source moves Kept past all that it may have lost
 		if r.try = at.Begun + 1; at.Next != 0 && at.Next>>shardapi.EpochShift != shard.Kept>>shardapi.EpochShift {
 			r.try = 0 // a recovery has passed it, and may do so once more, which does not show that it is slow
 		}
@@ -66,8 +66,8 @@ func Plan(p *state.Progress, shard shardapi.Editions, sources int) Round {
 		r.kind, r.Sources, r.MinRevision, r.Read.MaxBytes = shardapi.LeaseMirror, []int{Order}, shard.Revision, stepBytes
 		return r
 	case at.Exact:
-		r.noting = true
-		r.replay(shard.Revision)
+		r.noting = !r.switched
+		r.replay(r.shard.Revision)
 	default:
 		r.load(revision)
 	}
@@ -158,6 +158,8 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 	case code == shardapi.ResponseTooLarge: // it waits for a compaction to pass that revision, so there must be a later one
 		r.note.Needs = r.at.Next + 1
 		return nil, &r.note
+	case code == shardapi.Compacted && r.switched: // the shard's compaction no longer tells what the sources have
+		r.kind, r.from = shardapi.BeginMirror, r.base(r.try)
 	case code != shardapi.OK:
 		return nil, nil
 	}
@@ -176,7 +178,7 @@ func (r Round) Finish(replies []shardapi.Reply) (*shardapi.MirrorStep, *shardapi
 	}
 	if step.To = to; r.kind == 0 {
 		step = nil
-	} else if r.switched && to.Level {
+	} else if r.switched && r.kind == shardapi.ReplayMirror && to.Level {
 		step.Kind = shardapi.OpenMirror
 	}
 	if r.noting && to.Level {
