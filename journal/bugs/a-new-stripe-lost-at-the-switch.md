@@ -11,8 +11,12 @@
 That alone lost a lease and its six keys in the test. The stripe's first report came from a later epoch, so the ordering group took itself to have lost part of its log, and the stripe for the better judge of leases.
 From cluster version 10, a stripe that has followed no directive is simply taken in at its epoch, and is never a judge.
 
-**Still open.** An old stripe that loses most disks in that moment may lack the last changes, and its ordering group no longer takes it back. A new stripe's survivor that had not finished its first copy cannot go on either.
-I did not try those. Both still need a backup.
+**A second fix.** That left a survivor which had not finished its first copy, or which a compaction had passed. After the switch a mirror only replayed changes.
+It now takes all its usual steps, with the switch for the present. It begins anew only if a source answers `Compacted`, since the shard goes on compacting while the old stripes do not.
+By reading, it still cannot open if its copy takes more steps of 2 MiB than there are revisions from its own to the switch.
+`TestANewStripeOpensFromASurvivorThatStoppedMidCopy` was marked, and is now an assertion. `TestANewStripeThatIsLostAtTheSwitchCopiesAnewAfterACompaction` failed before, with real processes.
+
+**Still open.** An old stripe that loses most disks in that moment may lack the last changes, and its ordering group no longer takes it back.
 
 **Test.** `TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes`. `TestAnOldStripeThatIsRecoveredAfterTheSwitchReachesIt` is marked, for what is left.
 

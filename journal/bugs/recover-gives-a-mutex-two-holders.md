@@ -14,6 +14,11 @@ A waiter asks for keys created before the revision that it remembers, and found 
 The survivor cannot tell that from an acknowledged create. It takes a lost write, and cannot happen to etcd's locks, whose keys are named for their leases.
 `TestRecoverGivesNoCreateRevisionASecondCreator` marks it. We did not try refusing comparisons with the unsure revisions, since a leader could then never resign.
 
+**Proof that no rule gives both.** In [the two histories](recover-runs-a-settled-write.md) that leave the same disk, let the last entry create a key at revision R.
+In the first, its client was told R, and its comparison of `create_revision` with R must pass. In the second, another client was told R for its own create, and the same comparison must fail.
+The disk and the request are the same in both. Only a leader that never reuses a revision would part them. It would have to skip all that its predecessor may have logged, at every election, where etcd's next write gets the next revision. We did not build that.
+The key is in the range that `recover` prints as in doubt.
+
 **Test.** `TestARecoveryKeepsThePlacesInALock` failed without the fix. Both of the tester's cases then passed five runs of five.
 
 **Cost.** Not measured. No format changes.
