@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/internal/host"
 )
@@ -75,8 +78,9 @@ func (c *Cluster) runEtcd(endpoint string, argv []string) {
 	etcds.Store(endpoint, runningEtcd{c, c.Spawn(argv...)})
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
-	_, err := c.Dial(nil, endpoint).Get(ctx, "health")
-	c.must(err)
+	if _, err := c.Dial(nil, endpoint).Get(ctx, "health"); !errors.Is(err, rpctypes.ErrUserEmpty) { // which one with Auth answers once it is ready
+		c.must(err)
+	}
 }
 
 // StopEtcd ends the etcd at an endpoint of StartEtcd with a signal. It returns what starts that etcd again, with its data.

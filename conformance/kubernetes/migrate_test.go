@@ -4,6 +4,10 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -118,6 +122,56 @@ func (r *rehearsal) await(stage string) {
 		stage, 2*len(objects), r.renewals, r.conflicts, r.longestGap.Round(time.Millisecond))
 }
 
+// moveCommand returns an import or export. The addresses that the apiservers publish are not this machine's,
+// so it is given a proxy that takes every one of them to the first apiserver.
+func (p *controlPlane) moveCommand(store *harness.Cluster, args ...string) *exec.Cmd {
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		in, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		defer in.Close()
+		out, err := net.Dial("tcp", strings.TrimPrefix(p.apiservers[0], "https://"))
+		if err != nil {
+			return
+		}
+		defer out.Close()
+		go func() { _, _ = io.Copy(in, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), out)) }()
+		_, _ = io.Copy(out, in) // until the command hangs up
+	}))
+	p.t.Cleanup(proxy.Close)
+	cmd := exec.Command(store.Executable, append(args, "--dir", store.Dir)...)
+	cmd.Env = append(cmd.Environ(), "HTTPS_PROXY="+proxy.URL, "NO_PROXY=", "no_proxy=")
+	return cmd
+}
+
+// The apiservers are no pods, and nothing in the main etcd shows that they have two more.
+func TestAnImportAsksTheApiserversHowManyEtcdsTheyHave(t *testing.T) {
+	needKubernetes(t)
+	store := harness.Start(t, harness.Options{})
+	main, other, unused := store.StartEtcd(0), store.StartEtcd(0), store.StartEtcd(0)
+	honoured := "--etcd-servers-overrides=/configmaps#http://" + other
+	plane := startAPIServers(t, "--authorization-mode=Node,RBAC", "--etcd-servers=http://"+main, honoured+",example.com/widgets#http://"+unused)
+	admin := plane.client(0, adminToken)
+	createNamespace(t, admin, shop)
+	_, err := admin.CoreV1().ConfigMaps(shop).Create(t.Context(), &core.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: "a"}}, metav1.CreateOptions{})
+	must(t, err)
+
+	importing := func(flags ...string) (string, error) {
+		out, err := plane.moveCommand(store, append([]string{"import", "--from", main}, flags...)...).CombinedOutput()
+		return string(out), err
+	}
+	named := []string{honoured, "--override=/registry/configmaps/=" + other}
+	for _, tooFew := range [][]string{{"--etcd-servers-overrides=none"}, named} {
+		if out, err := importing(tooFew...); err == nil || !strings.Contains(out, "has 2 etcds in its --etcd-servers-overrides") {
+			t.Fatalf("with %q, the import gave %v\n%s", tooFew, err, out)
+		}
+	}
+	if out, err := importing(append(named, "--override=/unused/="+unused)...); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+}
+
 // TestCutoverAndRollback moves a working control plane from etcd to Keyspace and back.
 func TestCutoverAndRollback(t *testing.T) {
 	needKubernetes(t)
@@ -145,7 +199,7 @@ func TestCutoverAndRollback(t *testing.T) {
 	r.await("on etcd")
 
 	move := func(args ...string) {
-		cmd := exec.Command(store.Executable, append(args, "--cut-over", "--dir", store.Dir)...)
+		cmd := plane.moveCommand(store, append(args, "--cut-over")...)
 		progress, err := cmd.StderrPipe()
 		must(t, err)
 		must(t, cmd.Start())

@@ -225,7 +225,7 @@ func TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing(t *testing.T) {
 	if count("/registry/cronjobs/shop/a") == 0 {
 		left = errors.New("the CronJob was left behind")
 	}
-	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides if the apiservers are not pods", left)
+	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides if the apiservers are not pods, and tell it nothing", left)
 }
 
 func TestAnImportReadsAnApiserversPodThoughTheMainEtcdHasOldKeys(t *testing.T) {
@@ -281,5 +281,5 @@ func TestAnImportRefusesAWrongFlagThatHidesTheApiserversPods(t *testing.T) {
 	if must(cluster.Client("").Get(t.Context(), pod))(t).Count == 0 {
 		left = errors.New("the Pods were left behind")
 	}
-	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides that leaves out the Pods", left)
+	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides that leaves out the Pods, if the apiservers tell it nothing", left)
 }

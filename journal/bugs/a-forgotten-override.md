@@ -80,3 +80,19 @@ It does not show that no fix exists. The fix is to require a kubeconfig, and to 
 
 **Still open** for overridden Pods without kubeadm, as in the tester's case, or with old Pods in the main etcd, which then looks like a sound one (`TestAnImportRefusesAWrongFlagThatHidesTheApiserversPods`).
 By reading, also for an item like `apps/*`, and for a resource that the table lacks if it has old keys.
+
+## Asking the apiservers
+
+The proofs above assumed that the apiservers' word takes credentials. That was wrong. kube-apiserver 1.34 has a health check `etcd-override-N` for each distinct list of servers in its flag, and under RBAC `/readyz?verbose` names them to anybody.
+Their addresses are in etcd, in the EndpointSlice `default/kubernetes`.
+
+**Fix** (`import_apiservers.go`). Before it copies, the import asks each apiserver, and refuses if one has more lists than the command.
+An etcd whose items are all ignored counts too. The operator names it under an unused prefix, and the import then checks that it is empty.
+
+**Test.** `TestAnImportAsksTheApiserversHowManyEtcdsTheyHave`, with real apiservers that keep ConfigMaps elsewhere. Without the fix, a false `none` passed.
+At first it passed with the fix too: the test's apiservers allowed everything, and in that mode they refuse anonymous requests.
+
+**Cost.** Up to 5 s before the copy, if an apiserver is out of reach. Nothing in the freeze.
+
+**Still open** if no apiserver tells: it lacks those checks, refuses anonymous requests or is out of reach, or the EndpointSlice is encrypted or in the forgotten etcd. A count also cannot show that a wrong, empty etcd was named.
+Refusing on silence would refuse sound control planes that the manual promises to import.

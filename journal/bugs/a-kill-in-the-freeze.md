@@ -34,3 +34,12 @@ They must stay closed in that case, so they do in both. Printing first only move
 
 **An independent review.** Only the export's last gap is proved. The import's argument is one of cost: a stand-by that the operator starts on a second machine, with that machine's own credentials, copies no key and opens no port.
 Nor is a kill between two shards' confirmations covered, since nobody has been told to move then: one commit in the catalog should decide the cutover, and the controller should reopen the shards of a run that lacks it. Neither is small, and neither is built.
+
+## The two ideas of that review
+
+**A stand-by elsewhere** needs no code. An import without `--cut-over` is kept out while the first holds the catalog, and afterwards supersedes it and lifts its fence.
+Tried on one machine, with `until keyspace import ...; do sleep 1; done` beside a cutover: the fence stayed while that ran, and etcd took writes 2 to 3 s after both of its processes were killed.
+A machine that falls silent would keep its hold for longer. The manual now has the loop. It is no fix, since the operator must start it: nothing else has etcd's key.
+
+**One commit in the catalog** was not built. Today the first shard's confirmation is the decision. A commit would move that point, but a kill between it and the message leaves the source fenced all the same, by the proof above.
+It would spare only a kill within one round of parallel confirmations.

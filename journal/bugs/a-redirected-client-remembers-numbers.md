@@ -76,3 +76,17 @@ It refused the exports of four tests that have no lock, such as the queue in `Te
 
 **An independent review.** This is a proof only for an export through etcd's API. Point 1 names the fix, and the manual already has the operator make the new etcd with `etcdutl snapshot restore`: the export could write that snapshot, with each key's true revisions and version.
 That would mend both the lock with no lease and the unchecked `--will-restart`. It is not built, since it needs a writer of etcd's format, and the freeze would last until the new etcd has started.
+
+## Four more attempts
+
+Each was tried against a real cluster and etcd 3.7.4. None is in the product, and the bug is open.
+
+| Idea | Trial | Result |
+|---|---|---|
+| Make old waiters fail, by leaving their keys and leases out | A `Lock` and a `Campaign` stalled before their first Get. After the export their leases were revoked in etcd, and they went on there | The `Lock` failed with `session is expired`. The `Campaign` still won beside the leader, since it never reads its own key again. It also loses keys |
+| Refuse while a waiter is connected | A `Lock` and a `Campaign` waited on their watches through a cutover | Both already fail, with `compacted`. So the waiters that can be seen are the harmless ones. One that stalls or polls has no watch, and need have no connection |
+| Raise etcd's revision to each key's true one | 256 writers of empty puts, on three busy cores | 16,000 revisions a second, or 17 hours for a billion. And etcd has one counter: once it is past the busiest shard's, a key that a quieter shard creates cannot get its own |
+| Write the keys into a snapshot | Two keys were put in the `key` bucket of an empty snapshot with bbolt, at their true revisions, and restored with `--skip-hash-check` and a bump | **It works:** the waiter finds the holder |
+
+The snapshot cannot mend `export --to`, whose etcd runs before the last key is created. It would be another procedure, in which the freeze lasts until the operator has restored and started every member.
+The wrong answer goes only if `--to` then refuses all keys but Kubernetes', which breaks the exports that the released manual describes. So it is a change for a release that may do that.

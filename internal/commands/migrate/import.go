@@ -62,6 +62,9 @@ func Import(ctx context.Context, o Options) error {
 	if err := m.checkNoneLeftOut(ctx); err != nil {
 		return err
 	}
+	if err := m.checkApiserversEtcds(ctx); err != nil {
+		return err
+	}
 	if err := m.checkLeases(ctx); err != nil {
 		return err
 	}
@@ -165,7 +168,7 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey
 		fmt.Fprintln(o.Progress, "The import is complete. Point the clients at the target now.")
 		return nil
 	}
-	fmt.Fprintln(o.Progress, "The import is complete. Stop etcd, which gives old answers to any client that still reaches it.")
+	fmt.Fprintln(o.Progress, "The import is complete. Stop etcd, and keep it stopped.")
 	return nil
 }
 
@@ -173,7 +176,7 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey
 func (m *importer) checkUnchanged(ctx context.Context, cutover handover) (handover, error) {
 	const advice = "so the cluster may lack its writes. To import it, start again with a new cluster"
 	for _, e := range m.etcds.all {
-		switch alarms, err := m.alarms(ctx, e); {
+		switch alarms, err := e.alarms(ctx, m.raised); {
 		case err != nil:
 			return cutover, err
 		case len(alarms) == 0:

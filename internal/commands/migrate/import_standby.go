@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -70,7 +68,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 	ctx, cancel := context.WithTimeout(ctx, longestStandBy)
 	defer cancel()
 	return all(config.lists(), func(endpoints []string) error {
-		e, err := dial(endpoints, config.TLS)
+		e, err := dial(endpoints, config.TLS, new(token))
 		if err != nil {
 			return err
 		}
@@ -81,7 +79,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 			_ = all(config.urls(endpoints), func(member string) error { return awaitMember(ctx, config, member) })
 		}()
 		for more := true; more; more = pause.For(lifting, liftEvery) {
-			_, _ = e.insist(lifting, pb.AlarmRequest_DEACTIVATE, alarm) // it is sent again in any case
+			_ = e.lift(lifting, func(id uint64) bool { return id == alarm }) // it is tried again in any case
 		}
 		return ctx.Err()
 	})
@@ -89,7 +87,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 
 // awaitMember returns once a member can hold no old request: for lateFor it has been either in touch with its leader, or not running.
 func awaitMember(ctx context.Context, config Etcds, member string) error {
-	e, err := dial([]string{member}, config.TLS)
+	e, err := dial([]string{member}, config.TLS, new(token))
 	if err != nil {
 		return err
 	}
@@ -101,7 +99,7 @@ func awaitMember(ctx context.Context, config Etcds, member string) error {
 		ctx, cancel := context.WithTimeout(ctx, memberLimit)
 		defer cancel()
 		_, err := e.Get(ctx, exportMark)
-		return err == nil
+		return err == nil || isDenial(err) // Auth is asked after the leader
 	}
 	for since := time.Now(); time.Since(since) < lateFor && pause.For(ctx, liftEvery); {
 		if !settled() {
