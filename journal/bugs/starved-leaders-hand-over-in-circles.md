@@ -20,7 +20,7 @@ An independent tester then cut a router from each new leader, 1.5 s apart. From 
 
 **Left to try.** Count a reign against a replica only if it never served that router. The consensus does not know that yet.
 
-**Test.** `TestEveryCutOfALeaderFromItsRoutersIsShort` fails with the attempt. None shows the circles, since in the simulation they look just like real cuts.
+**Test.** `TestEveryCutOfALeaderFromItsRoutersIsShort` fails with the attempt. `TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader` shows the circles as a known bug. It makes the complaints itself, and starves nothing.
 
 **Two of the tests were wrong too.**
 

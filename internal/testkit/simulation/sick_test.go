@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // eachBusyShard is eachShard with prompt disks and links, and a write every few milliseconds. Replica 1 is the best placed, and leads.
@@ -139,24 +141,40 @@ func TestLeadershipGoesWhereEveryRouterReaches(t *testing.T) {
 	})
 }
 
-// On starved machines the load itself silences whichever replica leads, and each handover has routers send that load again.
+// handoversIn has routers complain of whichever replica leads.
+func (w *world) handoversIn(span time.Duration) uint64 {
+	term := w.highestTerm()
+	for end := w.now + span; w.now < end; w.runFor(100 * time.Millisecond) {
+		for _, m := range w.machines {
+			if leader := w.leader(); leader != nil && m != leader {
+				m.receive(func(p *process) { p.node.Unreached(1 << leader.id) })
+			}
+		}
+	}
+	return w.highestTerm() - term
+}
+
 func TestEveryCutOfALeaderFromItsRoutersIsShort(t *testing.T) {
 	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
-		handoversIn := func(span time.Duration) uint64 {
-			term := w.highestTerm()
-			for end := w.now + span; w.now < end; w.runFor(100 * time.Millisecond) {
-				for _, m := range w.machines {
-					if leader := w.leader(); leader != nil && m != leader {
-						m.receive(func(p *process) { p.node.Unreached(1 << leader.id) })
-					}
-				}
-			}
-			return w.highestTerm() - term
-		}
 		for i := range 20 {
-			if w.runFor(1500 * time.Millisecond); handoversIn(200*time.Millisecond) != 1 {
+			if w.runFor(1500 * time.Millisecond); w.handoversIn(200*time.Millisecond) != 1 {
 				t.Fatalf("seed %d: cut %d did not move the leader", seed, i)
 			}
+		}
+	})
+}
+
+// On starved machines the load itself silences whichever replica leads, and each handover has routers send that load again.
+func TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader(t *testing.T) {
+	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
+		w.handoversIn(10 * time.Second)
+		var circles error
+		if n := w.handoversIn(15 * time.Second); n > 4 {
+			circles = fmt.Errorf("seed %d: %d handovers in 15 s", seed, n)
+		}
+		knownbug.Shows(t, "starved replicas hand leadership round in circles", circles)
+		if w.runFor(7 * time.Second); w.handoversIn(200*time.Millisecond) != 1 {
+			t.Errorf("seed %d: after a calm, a leader that is cut off stays", seed)
 		}
 	})
 }
