@@ -132,16 +132,35 @@ func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
 	const odd = "default-2"
 	c := harness.Start(t, harness.Options{Config: small})
 	foundDiffering(t, c, wrongBefore, odd)
-	run(t, c, "move-leader", odd, "--dir", c.Dir)
 	var wrong error
-	switch value := valueAt(t, c.Client(""), 2); value {
+	switch value := valueFrom(t, c, odd, 2); value {
 	case "right":
 	case wrongBefore[0]:
 		wrong = fmt.Errorf("%s answered by its own history", odd)
 	default:
 		t.Errorf("no replica has had the value %q", value)
 	}
-	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
+	knownbug.Shows(t, "a replica that differs serves until it is compared", wrong)
+}
+
+// valueFrom is valueAt under one leader, though a busy machine may cost that the lead.
+func valueFrom(t *testing.T, c *harness.Cluster, leader string, revision int64) (value string) {
+	client := c.Client("")
+	reign := func() uint64 {
+		for _, r := range harness.Shard(c.Status(), "default").Replicas {
+			if r.ID == leader && r.Role == replica.RoleLeader {
+				return r.Term
+			}
+		}
+		return 0
+	}
+	c.WaitFor(leader+" to lead throughout a call", func(adminapi.Status) bool {
+		run(t, c, "move-leader", leader, "--dir", c.Dir)
+		term := reign()
+		value = valueAt(t, client, revision)
+		return term != 0 && reign() == term
+	})
+	return value
 }
 
 // expectNoAnswer requires that the default shard answers no kind of request.

@@ -40,6 +40,11 @@ A sound replica that falls behind the log of a leader that differs still takes i
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.
 
+**Why no check within one replica can end it.** Let a fault turn a replica's state into one that another history of writes would have left, as a bit that flips just before a checksum is taken does.
+That replica is then, byte for byte, a sound replica of the other history. Any rule that stops it from answering by itself also stops the sound one.
+So a peer must confirm each answer's content. Serializable reads with the peers down would end, and the router's one copy of the answer could still be spoilt.
+Checksums do stop [a fault after the write](what-is-spoilt-in-memory-decides-an-answer.md), which is nearly all of the time that data is exposed.
+
 **Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
-The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug.
+The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug, every time.
 For copies: `TestACopyOfAReplicaThatDiffersOutvotesNobody`, `TestACopyHasNoVoteUntilAllReplicasWereAlike` and `TestOnlyReplicasThatAnIndependentMajorityBacksMayServe`.

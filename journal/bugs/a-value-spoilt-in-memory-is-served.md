@@ -9,7 +9,7 @@ An error to the one client would have left the replica to be mended by other cod
 
 One checksum would have been simpler. But a list of keys would then have hashed every value, under a lock whose steps count only what is copied.
 
-**What is left.** A Txn's comparison does not check, for the same reason, and the index has no checksum. Those wait for a comparison of replicas, as before.
+**What was left.** A Txn's comparison did not check, for the same reason. [That and more was fixed later](what-is-spoilt-in-memory-decides-an-answer.md).
 
 **Test.** All five cases of `TestAValueThatIsSpoiltInMemoryNeverLeavesTheStore` failed without it.
 

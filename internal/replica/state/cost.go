@@ -50,6 +50,7 @@ func (x *execution) giveUp(why shardapi.Code) {
 
 // examine returns a value that is to be compared, and counts the work.
 func (x *execution) examine(v *mvcc.Version) []byte {
+	v.Verify()
 	value := x.value(v)
 	x.work += int64(len(value))
 	x.reader.Copied(len(value))

@@ -2,6 +2,8 @@ package state
 
 import (
 	"cmp"
+	"fmt"
+	"hash/maphash"
 	"math"
 	"slices"
 
@@ -14,7 +16,25 @@ type leaseIndex struct{ tree *btree.BTreeG[leaseSlot] }
 // A leaseSlot has all that a stripe knows of a lease. Any other lease is in whole, which is never changed.
 type leaseSlot struct {
 	id, ttl, date int64
-	whole         *lease
+	whole         *summedLease
+}
+
+// A summedLease has a checksum, taken when it was set.
+type summedLease struct {
+	lease
+	sum uint64
+}
+
+var leaseSumSeed = maphash.MakeSeed()
+
+func (l lease) checksum() uint64 { return maphash.Comparable(leaseSumSeed, l) }
+
+// verified panics over a spoilt lease, as mvcc does over a version.
+func (l *summedLease) verified() lease {
+	if l.checksum() != l.sum {
+		panic(fmt.Sprintf("TTL lease %x has been spoilt in memory: test this machine's memory", l.id))
+	}
+	return l.lease
 }
 
 func newLeaseIndex() leaseIndex {
@@ -23,7 +43,7 @@ func newLeaseIndex() leaseIndex {
 
 func (s leaseSlot) lease() lease {
 	if s.whole != nil {
-		return *s.whole
+		return s.whole.verified()
 	}
 	return lease{id: s.id, ttl: s.ttl, date: s.date, deadline: math.MaxInt64}
 }
@@ -45,7 +65,7 @@ func (x leaseIndex) Delete(id int64) (lease, bool) { return leaseIn(x.tree.Delet
 func (x leaseIndex) Set(l lease) (lease, bool) {
 	s := leaseSlot{id: l.id, ttl: l.ttl, date: l.date}
 	if !l.isTold() {
-		s.whole = new(l)
+		s.whole = &summedLease{l, l.checksum()}
 	}
 	return leaseIn(x.tree.Set(s))
 }

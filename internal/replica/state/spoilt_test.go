@@ -19,17 +19,58 @@ func TestAValueThatIsSpoiltInMemoryNeverLeavesTheStore(t *testing.T) {
 		"prev_kv":    func(s *shard) { s.do(shardapi.OpPut, encode(&pb.PutRequest{Key: key, PrevKv: true}), shardapi.OK) },
 		"a kept one": func(s *shard) { s.do(shardapi.OpPut, encode(&pb.PutRequest{Key: key, IgnoreValue: true}), shardapi.OK) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := *newShard(t)
-			s.Store = New() // which is never closed, since the panic may leave it locked
-			s.put(string(key), []byte("right"), 0)
-			s.db.Latest(key).Value()[2] ^= 4
-			defer func() {
-				if why, _ := recover().(string); !strings.Contains(why, "spoilt in memory") {
-					t.Errorf("the store did not stop for it: %q", why)
-				}
-			}()
-			use(&s)
-		})
+		t.Run(name, func(t *testing.T) { expectStop(t, spoilValue, use) })
+	}
+}
+
+// expectStop has a store in which "key" has had two values, the second at revision 3 and with lease 1.
+func expectStop(t *testing.T, spoil, use func(*shard)) {
+	s := *newShard(t)
+	s.Store = New() // which is never closed, since the panic may leave it locked
+	s.grant(1, 60, shardapi.OK)
+	s.put("key", []byte("old"), 0)
+	s.put("key", []byte("right"), 1)
+	spoil(&s)
+	defer func() {
+		if why, _ := recover().(string); !strings.Contains(why, "spoilt in memory") {
+			t.Errorf("the store did not stop for it: %q", why)
+		}
+	}()
+	use(&s)
+}
+
+func spoilValue(s *shard)    { s.db.Latest([]byte("key")).Value()[2] ^= 4 }
+func spoilKey(s *shard)      { s.db.Latest([]byte("key")).Key()[0] ^= 4 }
+func spoilRevision(s *shard) { s.db.Latest([]byte("key")).Mod ^= 4 }
+
+func spoilDeadline(s *shard) {
+	slot, _ := s.leases.byID.tree.Min()
+	slot.whole.deadline ^= 1 << 40
+}
+
+func TestWhatIsSpoiltInMemoryDecidesNoAnswer(t *testing.T) {
+	key := []byte("key")
+	get := func(r *pb.RangeRequest) func(*shard) { return func(s *shard) { s.page(shardapi.OpRange, r) } }
+	do := func(op shardapi.Op, body []byte) func(*shard) { return func(s *shard) { s.do(op, body, shardapi.OK) } }
+	read := func(op shardapi.Op, body []byte) func(*shard) {
+		return func(s *shard) { s.expect(s.Read(op, body, nil), shardapi.OK) }
+	}
+	compare := func(target pb.Compare_CompareTarget) func(*shard) {
+		return do(shardapi.OpTxn, encode(&pb.TxnRequest{Compare: []*pb.Compare{{Key: key, Target: target}}}))
+	}
+	watch := shardapi.ChangesRequest{From: 3, Ranges: []shardapi.KeyRange{{Start: key, End: []byte("kez")}}}
+	for name, test := range map[string]struct{ spoil, use func(*shard) }{
+		"a comparison of the value":    {spoilValue, compare(pb.Compare_VALUE)},
+		"a comparison of the revision": {spoilRevision, compare(pb.Compare_MOD)},
+		"keys sorted by value":         {spoilValue, get(&pb.RangeRequest{Key: key, RangeEnd: []byte("z"), KeysOnly: true, SortTarget: pb.RangeRequest_VALUE})},
+		"a get that would miss":        {spoilKey, get(&pb.RangeRequest{Key: key})},
+		"a get that would be stale":    {spoilRevision, get(&pb.RangeRequest{Key: key})},
+		"a watch that would miss":      {spoilKey, read(shardapi.OpChanges, watch.Append(nil))},
+		"the next version's lineage":   {spoilRevision, do(shardapi.OpPut, encode(&pb.PutRequest{Key: key}))},
+		"a lease's keys":               {spoilKey, read(shardapi.OpLeaseTimeToLive, encode(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}))},
+		"a lease's end":                {spoilKey, do(shardapi.OpLeaseRevoke, encode(&pb.LeaseRevokeRequest{ID: 1}))},
+		"a lease's time":               {spoilDeadline, read(shardapi.OpLeaseTimeToLive, encode(&pb.LeaseTimeToLiveRequest{ID: 1}))},
+	} {
+		t.Run(name, func(t *testing.T) { expectStop(t, test.spoil, test.use) })
 	}
 }

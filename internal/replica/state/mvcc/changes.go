@@ -34,6 +34,7 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 		r.detach()
 		r.work += visitCost
 		v := r.history.logged(position)
+		v.verifyKey()
 		if !wanted && v.Mod > previous {
 			last = v.Mod - 1
 			return false

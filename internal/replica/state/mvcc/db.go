@@ -107,6 +107,7 @@ func (db *DB) installAtCursor(ref arena.Ref, v *Version) {
 	var was, is *Version
 	if e := db.cursor.entry(); e != 0 {
 		old := db.versions.at(e.ref())
+		old.verifyKey()
 		if e.live() {
 			db.retire(old)
 			db.LiveBytes, was = db.LiveBytes-old.Size(), old
@@ -182,6 +183,7 @@ func (db *DB) deleteDoomed(revision int64) int64 {
 	const keptCapacity = 1 << 14
 	n := len(db.doomed)
 	db.eachAhead(db.doomed, fetchForSet, func(_ arena.Ref, v *Version) {
+		v.verifyKey()
 		ref, deletion := db.versions.add(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}, revision)
 		db.log.push(ref, deletion)
 		db.installAtCursor(ref, deletion)

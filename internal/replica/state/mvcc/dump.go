@@ -15,8 +15,7 @@ func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int
 	}
 	d := dump{Reader: r, compacted: compacted, revision: revision, origin: r.db.positionOf(compacted) - 1}
 	d.yield = func(v *Version, rank int64) {
-		v.verifyKey()
-		v.verifyValue()
+		v.Verify()
 		yield(v, rank)
 	}
 	var keys shardapi.KeyRange

@@ -117,7 +117,9 @@ func (l *leaf) candidate(key []byte) int {
 }
 
 func (l *leaf) locate(vs *versions, key []byte, slot int) place {
-	similar := vs.at(l.at(slot).ref()).Key()
+	candidate := vs.at(l.at(slot).ref())
+	candidate.verifyKey()
+	similar := candidate.Key()
 	depth := commonPrefix(key, similar)
 	switch {
 	case depth == len(key) && depth == len(similar):

@@ -89,6 +89,7 @@ func (db *DB) LeasedKeys(lease, revision int64, most int) (keys [][]byte, ok boo
 	}
 	// A version that was live at the revision still is, or a later one has replaced it.
 	consider := func(v *Version) {
+		v.verifyKey()
 		if v != nil && v.Mod <= revision && v.Lease() == lease && !v.Deleted() {
 			keys = append(keys, bytes.Clone(v.Key()))
 		}

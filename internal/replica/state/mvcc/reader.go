@@ -112,12 +112,14 @@ func (r *Reader) pause() {
 // back returns the newest version in the view, a deletion too, from v down its chain.
 func (r *Reader) back(v *Version, view View) *Version {
 	h := r.history
+	v.verifyKey()
 	for r.work += visitCost; v != nil && h.hidden(v, view); r.work += visitCost {
 		if far := h.log.widen(v.position) - int64(v.skip); v.skip != 0 && far >= h.log.first && h.hidden(h.logged(far), view) {
 			v = h.logged(far)
 		} else {
 			v = h.versions.at(v.prev)
 		}
+		v.verifyKey()
 	}
 	return v
 }

@@ -9,13 +9,23 @@ import (
 // sums are a version's checksums, taken when it was made. They are apart so that a read of keys need not touch the values.
 type sums struct{ key, value uint32 }
 
-// keySum covers all that a client is told of a version but its value.
-func (v *Version) keySum() uint32 { return uint32(v.mixFields(xxhash.Sum64(v.Key())) >> 32) }
+// keySum covers all that a client is told of a version but its value, and its place in history.
+func (v *Version) keySum() uint32 {
+	return uint32(v.mixFields(xxhash.Sum64(v.Key())+uint64(v.Mod)) >> 32)
+}
 
 func (v *Version) valueSum() uint32 { return uint32(xxhash.Sum64(v.Value())) }
 
-func (v *Version) verifyKey()   { v.stopUnless(v.keySum() == v.sums.key) }
+// verifyKey must come before a version's key or revisions decide an answer, if only by leaving it out. It passes nil.
+func (v *Version) verifyKey() { v.stopUnless(v == nil || v.keySum() == v.sums.key) }
+
 func (v *Version) verifyValue() { v.stopUnless(v.valueSum() == v.sums.value) }
+
+// Verify panics unless all of the version is as it was made.
+func (v *Version) Verify() {
+	v.verifyKey()
+	v.verifyValue()
+}
 
 // stopUnless panics over a spoilt version, so that no client, peer or file gets it. The next start loads a sound one from the disk.
 func (v *Version) stopUnless(sound bool) {
