@@ -3,8 +3,10 @@ package operate
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/catalog"
 )
 
 // startWithStraggler returns a cluster whose machine c was down for `finalize`, and is back with the last release.
@@ -47,4 +49,19 @@ func TestAMachineThatMissedFinalizeHoldsUpOnlyChangesOfItsOwn(t *testing.T) {
 	})
 	u.edit("{name: c,", "{name: c, disk_rate: 125MiB,") // for which its replica would restart
 	refused(t, u.Cluster, "put the newer program back", "apply", "--config", u.ConfigFile)
+}
+
+// Its controller would neither heal nor restart that machine.
+func TestAMachineThatMissedFinalizeDoesNotKeepTheCatalogsLead(t *testing.T) {
+	t.Parallel()
+	u := startWithStraggler(t)
+	for range 3 {
+		resume := u.pauseSupervisors("a", "b")
+		time.Sleep(2 * catalog.LeaderLife) // c then asks for their votes
+		resume()
+		u.waitUntil("a new supervisor to lead the catalog", func() bool {
+			view, err := u.admin().Catalog().Leader(patient(t))
+			return err == nil && view.Machine != "c"
+		})
+	}
 }

@@ -57,6 +57,10 @@ type Message struct {
 	Committed *State `json:"committed,omitempty"` // if the receiver is known to lack it
 	Proposed  *State `json:"proposed,omitempty"`
 
+	// Unfit is the receiver's word that the sender should not lead. It gets no vote, but is followed if it has a quorum all the same.
+	// That costs no quorum, since a voter that withholds its vote can lead instead.
+	Unfit bool `json:"-"`
+
 	sent time.Duration
 }
 
@@ -105,7 +109,7 @@ func (n *Node) Answer(now time.Duration, m Message) Reply {
 		n.standDown(now)
 	}
 	seat, votes := d.Committed.Voter(m.To)
-	if !votes || m.To != n.self {
+	if !votes || m.To != n.self || m.Unfit {
 		return reply
 	}
 	// To ignore challengers while a leader is heard keeps one that is cut off from unseating it.

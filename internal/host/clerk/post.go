@@ -22,6 +22,8 @@ type envelope struct {
 	Epoch   uint64 `json:"epoch"`          // of the sender's lineage
 	Address string `json:"address"`        // the sender's
 	File    *patch `json:"file,omitempty"` // in place of that of Committed
+
+	Speaks version.Number `json:"speaks,omitempty"` // as in the sender's vitals
 }
 
 type receipt struct {
@@ -43,7 +45,7 @@ func (c *Clerk) addressesOf(file *topology.Cluster, name string) (addresses []st
 
 // exchange sends one message, and gives the node its outcome.
 func (c *Clerk) exchange(ctx context.Context, from Copy, m catalog.Message) {
-	answer, err := c.send(ctx, from, envelope{m, from.State.Cluster, from.Lineage.Epoch, c.Address, nil})
+	answer, err := c.send(ctx, from, envelope{m, from.State.Cluster, from.Lineage.Epoch, c.Address, nil, version.Newest})
 	c.do(func(now time.Duration) {
 		if delete(c.refusals, m.To); adminapi.StatusOf(err) == http.StatusConflict || err != nil && m.To == m.From {
 			c.refusals[m.To] = adminapi.ReasonOf(err).Error()
@@ -99,6 +101,7 @@ func (c *Clerk) receive(e envelope) (answer receipt, err error) {
 	c.do(func(now time.Duration) {
 		answer.Vitals = c.ownVitals
 		answer.Vitals.Speaks = version.Newest // even before the first vitals are taken
+		e.Unfit = max(e.Speaks, version.First) < min(c.ownVitals.InForce, version.Newest)
 		if answer.Reply = c.node.Answer(now, e.Message); c.node.Leader(now) == e.From && !answer.Stranger {
 			c.leaderAddress = e.Address
 		}
