@@ -66,6 +66,22 @@ func TestARuleThatDeniesAnAdministratorEverythingShutsItOut(t *testing.T) {
 	expectLetIn(true)
 }
 
+func TestShuttingAMonitorOutGivesItNoClientsRights(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "tls: {dir: certs}\n"+noRules)
+	monitor, router := credentials(t, g.certs, "monitor-prometheus"), g.file().Routers[0]
+	if code := get(monitor, router.AdminAddress, "/metrics"); code != http.StatusOK {
+		t.Fatal("a monitor got", code)
+	}
+	g.edit("rules: []", "rules: [{identity: prometheus, deny: true}]")
+	g.apply()
+	for _, address := range []string{router.AdminAddress, router.Ports[0].Address} {
+		if code := get(monitor, address, "/metrics"); code != 0 {
+			t.Errorf("%s let it in, and gave %d", address, code)
+		}
+	}
+}
+
 func TestASilentConnectionEndsWithItsAuthority(t *testing.T) {
 	t.Parallel()
 	g := foundGate(t, "tls: {dir: certs}\n")

@@ -16,13 +16,16 @@ type Role int
 
 // The roles. Administrators may also act as clients and monitors, and peers as any.
 const (
-	Client  Role = iota // uses the etcd API; any trusted certificate with no other role
-	Monitor             // reads metrics and health
-	Admin               // operates the cluster
-	Peer                // is a machine of the cluster
+	none    Role = iota - 1 // is left to a monitor that is shut out
+	Client                  // uses the etcd API; any trusted certificate with no other role
+	Monitor                 // reads metrics and health
+	Admin                   // operates the cluster
+	Peer                    // is a machine of the cluster
 )
 
-func (r Role) String() string { return [...]string{"client", "monitor", "admin", "peer"}[r] }
+func (r Role) String() string {
+	return [...]string{"none", "client", "monitor", "admin", "peer"}[r-none]
+}
 
 // unit is the organizational unit that gives a certificate the role.
 func (r Role) unit() string { return "keyspace-" + r.String() }

@@ -25,7 +25,7 @@ func (c *Config) ShuttingOut(file string) *Config {
 // Outcasts are those whose certificates have lost their roles.
 type Outcasts struct {
 	Machines []string // beside those in the file of ShuttingOut
-	People   []string // administrators and monitors, by common name. They are left with a client's role
+	People   []string // administrators and monitors, by common name. An administrator is left with a client's role
 }
 
 // ShutOut replaces the store's Outcasts.
@@ -70,10 +70,13 @@ func (s *Store) roleOf(state *tls.ConnectionState) Role {
 		return Monitor
 	}
 	role := s.config.roleOf(state.PeerCertificates[0])
-	if role < Peer && slices.Contains(s.outcasts.Load().People, Identity(state)) {
+	switch {
+	case role == Peer || !slices.Contains(s.outcasts.Load().People, Identity(state)):
+		return role
+	case role.includes(Client):
 		return Client
 	}
-	return role
+	return none
 }
 
 var errRemoved = errors.New("has been removed from the cluster")
