@@ -70,7 +70,7 @@ func (f *directFlags) findStore() (*topology.Cluster, *trust.Store, error) {
 	if f.config == "" {
 		return nil, nil, errors.New("--direct needs --dir or --config, to find the store")
 	}
-	cluster, err := topology.Load(f.config)
+	cluster, err := topology.LoadUsed(f.config) // a gateway uses no rule, so its copy may have old ones
 	if err != nil || cluster.Machines[0].TLS == nil {
 		return cluster, nil, err
 	}
