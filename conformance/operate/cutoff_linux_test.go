@@ -35,7 +35,7 @@ func TestARemovedMachineOfTheLastReleaseThatReachesNoOther(t *testing.T) {
 	for woke := time.Now(); served == nil && time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
 		served = checkHidden(t, client)
 	}
-	knownbug.MayShow(t, "a cut-off router of an earlier release keeps its rules", served)
+	knownbug.Shows(t, "a cut-off router of an earlier release keeps its rules", served)
 }
 
 // denyBehindFirstRouter cuts that router's machine off, replaces it, and denies a key. It returns a client of the router.
