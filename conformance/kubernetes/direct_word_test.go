@@ -11,6 +11,8 @@ import (
 	events "k8s.io/api/events/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -33,7 +35,7 @@ func TestDirectChecksTheOperatorsWord(t *testing.T) {
 	d.run(t, "create clusterrole series --verb create,patch --resource events.events.k8s.io")
 	d.run(t, "create clusterrolebinding series --clusterrole series --group system:nodes")
 	createNamespace(t, d.plane.client(0, adminToken), "singled-out")
-	restart("Node,Webhook,RBAC", logs("namespaces: [singled-out]"))
+	restart("Node,Webhook,RBAC", logs("namespaces: [singled-out]}, {level: Metadata, userGroups: [watched]}, {level: Metadata, users: ['system:node:named']"))
 	d.awaitWays(t, "direct", "direct")
 
 	t.Run("TheNodeAuthorizerLeavesSeriesToAWebhook", func(t *testing.T) {
@@ -46,16 +48,35 @@ func TestDirectChecksTheOperatorsWord(t *testing.T) {
 			t.Errorf("the node's write got %v", err)
 		}
 	})
+	// storedDirectly has a node write Events until one is stored directly, or the gateway logs an objection.
+	storedDirectly := func(t *testing.T, objection, namespace, name string, groups ...string) bool {
+		defer func(usual *kubernetes.Clientset) { d.node = usual }(d.node)
+		d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.plane.issue("system:node:"+name, append(groups, "system:nodes")...)})
+		var way string
+		eventually(t, patience, "a direct write or an objection", func() bool {
+			objected := strings.Contains(d.gateway.log(t), objection)
+			way = d.way(t, "event", func() error { return d.createEvent(t.Context(), namespace) })
+			return objected && way == "forwarded" || way == "direct"
+		})
+		return way == "direct"
+	}
+	unlogged := errors.New("an Event that the apiservers would log was written directly")
 	t.Run("ACopyLacksARuleForOneNamespace", func(t *testing.T) {
-		var unlogged error
-		switch way := d.way(t, "event", func() error { return d.createEvent(t.Context(), "singled-out") }); way {
-		case "direct":
-			unlogged = errors.New("an Event that the apiservers would log was written directly")
-		case "forwarded": // as also happens whenever the gateway's evidence is late
-		default:
-			t.Error(way)
+		if storedDirectly(t, "namespace=singled-out", "singled-out", "plain") {
+			t.Error(unlogged)
 		}
-		knownbug.MayShow(t, "a stale copy of the audit policy", unlogged)
+	})
+	t.Run("ACopyLacksARuleForOneGroup", func(t *testing.T) {
+		if storedDirectly(t, `groups="watched`, shop, "member", "watched") {
+			t.Error(unlogged)
+		}
+	})
+	t.Run("ACopyLacksARuleThatNamesANode", func(t *testing.T) {
+		var symptom error
+		if storedDirectly(t, "system:node:named", shop, "named") {
+			symptom = unlogged
+		}
+		knownbug.Shows(t, "a stale copy of the audit policy", symptom)
 	})
 	t.Run("NoCopy", func(t *testing.T) {
 		d.plane.gatewayFlags = append(d.plane.gatewayFlags, "--audit-policy-file=none")

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 func TestTheAuditPolicyOfABusyAPIServerIsTested(t *testing.T) {
@@ -48,4 +51,33 @@ func TestTheAuditPolicyOfABusyAPIServerIsTested(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNoAPIServerVouchesForTheAuditPolicyOfAnother(t *testing.T) {
+	t.Parallel()
+	book, r := new(rulebook), newRig(t)
+	var overloaded atomic.Bool
+	overloaded.Store(true)
+	apiserver := func(hidesItsPolicy func() bool) *apiserver {
+		var unlogged atomic.Int64
+		return r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+			if unlogged.Add(1); strings.Contains(r.URL.Path, "/events") {
+				for hidesItsPolicy() && pause.For(r.Context(), 10*time.Millisecond) {
+				}
+				w.WriteHeader(http.StatusUnsupportedMediaType)
+			} else if book.serve(w, r); r.URL.Path == "/metrics" {
+				fmt.Fprintf(w, "apiserver_audit_level_total{level=%q} %d\n", "None", unlogged.Load())
+			}
+		})
+	}
+	policy := filepath.Join(t.TempDir(), "policy")
+	r.write(policy, []byte(`{"apiVersion": "audit.k8s.io/v1", "kind": "Policy", "rules": [{"level": "None"}]}`))
+	clears := r.start(apiserver(overloaded.Load), apiserver(func() bool { return false })).clearing(book, policy)
+	for range 200 {
+		if time.Sleep(10 * time.Millisecond); clears() {
+			t.Fatal("a write was cleared before each apiserver's policy was tested")
+		}
+	}
+	overloaded.Store(false)
+	eventually(t, "a write to be cleared", clears)
 }

@@ -7,6 +7,7 @@
 //	inspector.go   asks each apiserver for its version and for what nodes may do, and has its storage probed
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
+//	audit.go       keeps which writes its audit policy is known to leave out
 //	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
 //	source.go      finds whether an apiserver's rules are the present ones
 //	files.go       reads the audit policy and the encryption configuration
@@ -132,7 +133,8 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 // Clears reports whether the gateway may make a node's write. name is "" for a create.
 func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) bool {
 	v := c.verdicts[op].Load()
-	return v.inForce() && c.admission.ignores(op, namespace) && !v.files.audits(op, node, namespace, name)
+	return v.inForce() && c.admission.ignores(op, namespace) && !v.files.audits(op, node, namespace, name) &&
+		!slices.ContainsFunc(c.inspectors, func(i *inspector) bool { return i.mayLog(op, node, namespace) })
 }
 
 // InForce reports whether the evidence that all writes of a kind need is there.
@@ -183,19 +185,23 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 	}
 }
 
-// sum returns the weakest evidence for an op. Of the apiservers, one must vouch for it and none may object.
+// sum returns the weakest evidence for an op. Of the apiservers, one must vouch for it, none may object, and each that is ready must have had its audit policy tested.
 func (c *Clearance) sum(op Op, files *rules) evidence {
 	var best evidence
+	all := []evidence{files.evidence(op)}
 	for n, i := range c.inspectors {
 		e := i.evidence(op, files)
 		if objects(e.err) {
 			return weakest(files.evidence(op), e)
 		}
+		if i.server.Ready() && i.policy.Load().fault(op, files) != nil {
+			all = append(all, e)
+		}
 		if n == 0 || e.at.After(best.at) {
 			best = e
 		}
 	}
-	return weakest(files.evidence(op), best, c.admission.evidence())
+	return weakest(append(all, best, c.admission.evidence())...)
 }
 
 // evidence says when something was last known to be in order, and what has gone wrong since.

@@ -76,6 +76,7 @@ func TestOneAPIServerMustVouchAndNoneMayObject(t *testing.T) {
 			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), findings: findings{
 				permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}, plugins: [opCount]evidence{e[2]}, ordered: [opCount]evidence{fresh},
 			}})
+			c.inspectors[len(c.inspectors)-1].policy.Store(new(auditPolicy))
 		}
 		if err := c.sum(CreateEvent, &rules{at: fresh.at}).fault(); (err == nil) != tc.want {
 			t.Errorf("%s: %v", name, err)

@@ -37,34 +37,30 @@ const (
 
 var errReloaded = errors.New("it has restarted, or loaded other authorizers or encryption")
 
-// An inspector gathers one apiserver's evidence. It forgets all of it when the apiserver loads other settings, or fails to answer, since it may come back with other flags.
+// An inspector gathers one apiserver's evidence. It forgets its findings when the apiserver loads other settings, or fails to answer, since it may come back with other flags.
 type inspector struct {
 	options    Options
 	ops        []Op
 	server     *upstream.Server
 	files      *atomic.Pointer[rules]
 	namespaces *source
+	policy     atomic.Pointer[auditPolicy] // nil until its metrics have been read. Only other settings replace it
 
 	mu sync.Mutex
 	findings
 }
 
 type findings struct {
-	permitted, plugins        [opCount]evidence
-	probed, ordered, unlogged [opCount]evidence // which do not expire
-	hasPolicy                 bool              // for auditing
+	permitted, plugins [opCount]evidence
+	probed, ordered    [opCount]evidence // which do not expire
 }
 
 func (i *inspector) evidence(op Op, files *rules) evidence {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	e, lasting := weakest(i.permitted[op], i.plugins[op]), []evidence{i.probed[op], i.ordered[op]}
-	switch {
-	case !i.hasPolicy || files.auditsAsARule(op):
-	case files.audit == nil:
-		lasting = append(lasting, evidence{err: errHasPolicy})
-	default:
-		lasting = append(lasting, i.unlogged[op])
+	if err := i.policy.Load().fault(op, files); err != nil {
+		lasting = append(lasting, evidence{err: err})
 	}
 	for _, other := range lasting {
 		if other.at.IsZero() {
@@ -102,6 +98,9 @@ func (i *inspector) follow(ctx context.Context) error {
 	first := i.learnPlugins(ctx) // before the probes, so that no later change of settings is missed
 	if first.err != nil {
 		return first.err
+	}
+	if p := i.policy.Load(); p == nil || p.loaded != first.loaded {
+		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.hasPolicy()})
 	}
 	probes.Go(func() { end(i.keepReadingPlugins(ctx, first)) })
 	probes.Go(func() { i.keepCounting(ctx, first) })
@@ -218,7 +217,6 @@ func (i *inspector) learnPlugins(ctx context.Context) plugins {
 	for op := range opCount {
 		i.plugins[op].learn(began.Add(pluginsFreshness-Freshness), found.check(op, i.options.NodeAuthorizerFirst))
 	}
-	i.hasPolicy = i.hasPolicy || found.hasPolicy()
 	return found
 }
 

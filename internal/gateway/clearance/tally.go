@@ -81,25 +81,23 @@ func (i *inspector) keepCounting(ctx context.Context, first plugins) {
 			}
 			settle(&i.ordered[op], func() error { return i.checkOrder(ctx, op, first) })
 			if files := i.files.Load(); first.hasPolicy() && files.audit != nil && !files.auditsAsARule(op) {
-				settle(&i.unlogged[op], func() error { return i.checkUnlogged(ctx, op) })
+				i.testPolicy(ctx, scope{op: op})
 			}
+		}
+		if wanted := &i.policy.Load().wanted; wanted.Load() != nil {
+			i.testPolicy(ctx, *wanted.Load())
+			wanted.Store(nil)
 		}
 	}
 }
 
 func (t tally) hasPolicy() bool { return t.logged+t.unlogged > 0 }
 
-func (i *inspector) checkUnlogged(ctx context.Context, op Op) error {
-	return i.count(ctx, op, errMayLog, func(before, after tally, n float64) (holds, fails bool) {
-		return after.logged-before.logged < n, after.unlogged-before.unlogged < n
-	})
-}
-
 func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
 	if !i.options.NodeAuthorizerFirst || !op.OfKubelets() || !slices.Contains(p.authorizers, "Webhook") {
 		return nil // nothing rests on the order
 	}
-	return i.count(ctx, op, errMayAsk, func(before, after tally, n float64) (holds, fails bool) {
+	return i.count(ctx, scope{op: op}, errMayAsk, func(before, after tally, n float64) (holds, fails bool) {
 		return after.asked-before.asked < n, after.asked == 0
 	})
 }
@@ -108,7 +106,7 @@ func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
 //
 // Where other requests hide that, it takes a contrast: a tally over a longer time with nothing feigned. A counter that then
 // rises by less than half as much is the one that counts the feigned requests. That must happen several times in a row.
-func (i *inspector) count(ctx context.Context, op Op, objection ObjectionError, judge func(before, after tally, n float64) (holds, fails bool)) error {
+func (i *inspector) count(ctx context.Context, s scope, objection ObjectionError, judge func(before, after tally, n float64) (holds, fails bool)) error {
 	readAt := time.Now()
 	last := i.readPlugins(ctx)
 	recount := func(n int) (holds, fails bool) {
@@ -125,7 +123,7 @@ func (i *inspector) count(ctx context.Context, op Op, objection ObjectionError, 
 	var inFavor, against streak
 	for n := fewestFeigned; n <= mostFeigned && last.err == nil; n *= 4 {
 		began := readAt
-		if err := i.feign(ctx, op, n); err != nil {
+		if err := i.feign(ctx, s, n); err != nil {
 			return err
 		}
 		if holds, fails := recount(n); fails {
@@ -157,8 +155,8 @@ func (s *streak) add(agrees bool) (enough bool) {
 }
 
 // feign makes up another node for each request, so that no cache answers in a webhook's place.
-func (i *inspector) feign(ctx context.Context, op Op, n int) error {
-	root := "/api"
+func (i *inspector) feign(ctx context.Context, s scope, n int) error {
+	op, root := s.op, "/api"
 	if group := op.API().Group; group != "" {
 		root = "/apis/" + group
 	}
@@ -168,7 +166,7 @@ func (i *inspector) feign(ctx context.Context, op Op, n int) error {
 	all.SetLimit(max(feignedAtOnce, n/8))
 	for range n {
 		all.Go(func() error {
-			node, namespace, name := op.example()
+			node, namespace, name := s.example()
 			return i.server.Feign(ctx, node, ops[op].method, path.Join(root, "v1/namespaces", namespace, string(op.Resource()), name))
 		})
 	}
