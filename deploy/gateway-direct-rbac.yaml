@@ -28,3 +28,15 @@ kind: RoleBinding
 metadata: {name: keyspace-gateway-probes, namespace: kube-public}
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: keyspace-gateway-probes}
 subjects: [{apiGroup: rbac.authorization.k8s.io, kind: User, name: keyspace-gateway}]
+---
+# Without this, the gateway's checks wait behind users' requests that hang on a shard that is down, and direct writes stop.
+apiVersion: flowcontrol.apiserver.k8s.io/v1
+kind: FlowSchema
+metadata: {name: keyspace-gateway}
+spec:
+  matchingPrecedence: 90
+  priorityLevelConfiguration: {name: exempt}
+  rules:
+    - subjects: [{kind: User, user: {name: keyspace-gateway}}, {kind: User, user: {name: "keyspace-gateway:probe"}}]
+      resourceRules: [{apiGroups: ["*"], resources: ["*"], verbs: ["*"], namespaces: ["*"], clusterScope: true}]
+      nonResourceRules: [{nonResourceURLs: [/version, /metrics], verbs: [get]}]

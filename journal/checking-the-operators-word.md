@@ -35,5 +35,4 @@ A saturated apiserver gave no such proof, so the gateway [also counts without fe
 
 ## What stays open
 
-A made-up node in a made-up namespace shows only the policy's general rules. A stale copy that lacks a rule for certain nodes or namespaces is not noticed.
-To prove each node in each namespace would take a reading of the metrics and at least one request for each pair, and there are millions.
+The gateway [also counts for each namespace and list of groups](bugs/a-rule-for-one-namespace-is-not-audited.md). A stale copy that lacks a rule which names a node or an object is not noticed.

@@ -82,6 +82,30 @@ func TestTheLastRulesHoldWhileTheirShardIsDown(t *testing.T) {
 	eventually(t, "none to be cleared once only the apiserver lacks the rules", func() bool { return !clears() })
 }
 
+func TestTheLastRulesOutlastTheAPIServersCaches(t *testing.T) {
+	t.Parallel()
+	book := new(rulebook)
+	var dropped atomic.Bool
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if dropped.Load() && r.URL.Query().Has("resourceVersion") {
+			http.Error(w, `{"message": "storage is (re)initializing"}`, http.StatusTooManyRequests)
+		} else {
+			book.serve(w, r)
+		}
+	})
+	book.down.Store(true)
+	clears := r.clearing(book, clearance.None)
+	eventually(t, "a write to be cleared in the outage", clears)
+	dropped.Store(true)
+	if r.clearing(book, clearance.None)() {
+		t.Error("a gateway that never had the rules cleared a write")
+	}
+	time.Sleep(clearance.Freshness)
+	eventually(t, "a write to be cleared with no cache", clears)
+	book.down.Store(false)
+	eventually(t, "none to be cleared once the rules can change", func() bool { return !clears() })
+}
+
 func TestRulesThatAreRefusedGoStaleInAnOutage(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

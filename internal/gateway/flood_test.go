@@ -152,3 +152,32 @@ func TestOtherCallsWaitInTurn(t *testing.T) {
 	r.node().call("PUT", leasePath, "a").want(t, 200)
 	r.node().call("GET", "/api/v1/nodes/b", "").want(t, 200)
 }
+
+func TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		var held atomic.Int64
+		quorum := make(chan struct{})
+		node := speaking(before(t, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.RawQuery == "" {
+				held.Add(1)
+				<-quorum
+			}
+		}).node())
+		var all sync.WaitGroup
+		for range 20 {
+			node.call("GET", otherPath+"?resourceVersion=0", "").want(t, 200)
+			all.Go(func() { node.call("GET", otherPath, "").want(t, 200) })
+			all.Go(func() { node.call("PATCH", otherPath, "{}").want(t, 200) })
+		}
+		eventually(t, "the windows to fill", func() bool { return held.Load() >= 8 })
+		if held.Load() == 8 {
+			node.call("PATCH", otherPath+"/status", "{}").want(t, 429)
+		}
+		if held.Load() > 8 {
+			t.Errorf("it holds %d", held.Load())
+		}
+		close(quorum)
+		all.Wait()
+		node.call("PATCH", otherPath+"/status", "{}").want(t, 200)
+	})
+}

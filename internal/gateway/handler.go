@@ -45,6 +45,7 @@ type handler struct {
 	directEvents               *gate.Gate
 	events, statuses, arrivals *gate.Gate
 	others                     *gate.Gate
+	nodes                      nodeWindows
 	brake                      gate.Brake
 	watches                    *watches
 	apiservers                 *upstream.Set
@@ -57,7 +58,7 @@ func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
-		watches: newWatches(), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		nodes: newNodeWindows(len(apiservers.Servers())), watches: newWatches(), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -34,6 +34,7 @@ type request struct {
 	writable bool       // directly, as far as its head tells
 	body     []byte     // once it is held
 	turn     *gate.Turn // while it has a seat
+	pass     *gate.Pass // while it is in a window
 }
 
 // A way is how a request has come: as frames, or through net/http. The last step of a request is reply or forward.
@@ -130,7 +131,7 @@ func (r *request) seated(turn *gate.Turn) {
 func (r *request) send() {
 	switch {
 	case !r.writable:
-		r.way.forward()
+		r.forwardInTurn()
 	case r.direct.Clears(r.write):
 		r.direct.Write(r.ctx, r.write, r.body, r.written)
 	default:
@@ -172,6 +173,7 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	r.metrics.served(r.Kind, result, time.Since(r.began))
 	r.callers.Answered(r.caller, status, r.renews())
 	r.turn.Leave(served)
+	r.pass.End(fromTheStore(status) && !query.Has("dryRun"))
 	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
@@ -191,6 +193,7 @@ var errStoreRefused = errors.New("the store has refused the write")
 // was not sent, or only reads: client-go also repeats a read when it loses its own connection.
 func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	r.turn.Leave(false)
+	r.pass.End(false)
 	if errors.Is(err, errStoreRefused) {
 		r.metrics.count(r.Kind, shed)
 		return apicall.Shed()

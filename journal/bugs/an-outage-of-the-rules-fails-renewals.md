@@ -23,4 +23,4 @@ This was [not enough](renewals-still-fail-in-an-outage-of-the-default-shard.md).
 
 **Cost.** 32 small reads of the store a second for each gateway. Not measured.
 
-**Still open.** A gateway with no `--direct` has the same failure, as it had in 22ef8551: 112 and 148 of 4,000 renewals got 429, in one run each. Statuses give up their seats after 250 ms, so nothing bounds how many hang in the apiserver.
+**Left to that later fix.** A gateway with no `--direct` had the same failure, as it had in 22ef8551: 112 and 148 of 4,000 renewals got 429, in one run each. Statuses give up their seats after 250 ms, so nothing bounds how many hang in the apiserver.

@@ -45,10 +45,11 @@ func TestRequestsAreSortedAsTheAPIServerSortsThem(t *testing.T) {
 				one("/api/v1", "/apis/events.k8s.io/v1", "/apis/coordination.k8s.io/v1", "/apis/example.com/v1", "/apis", "/logs/v1"),
 				one("", "", "", "/watch", "/proxy"),
 				one("/namespaces/kube-node-lease", "/namespaces/events", "", "/namespaces"),
-				one("/events", "/leases", "/pods", "/status", ""), one("", "/a", "/events"), one("", "", "/proxy/events", "/status"), one("", "/"),
+				one("/events", "/leases", "/pods", "/nodes", "/status", ""), one("", "/a", "/events"), one("", "", "/proxy/events", "/status"), one("", "/"),
 			}, "")}
 			info, err := theirs.NewRequestInfo(&http.Request{Method: method, URL: u})
-			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace}); err == nil && got != want {
+			ofNodes := info.APIGroup == "" && info.Resource == "nodes" && (info.Subresource == "" || info.Subresource == "status") && info.Verb != "proxy"
+			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace, ofNodes}); err == nil && got != want {
 				t.Fatalf("%s %s is %v, want %v", method, u, got, want)
 			}
 		}

@@ -47,6 +47,7 @@ type mirror[V any] struct {
 	version  string             // from which to watch, or "" to list
 	servers  []*upstream.Server // the one that failed last is at the end
 	inOutage bool
+	hasLast  bool // it has read a cache in this outage, and has not gone stale since
 
 	mu      sync.RWMutex
 	kept    map[string]map[string]V // by namespace and name
@@ -86,7 +87,7 @@ func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
 		err := m.advance(ctx)
 		m.mu.Lock()
 		if m.current.learn(began, err); errors.Is(err, errNoneReady) || err != nil && m.current.fault() != nil {
-			m.version = "" // the store may have been restored meanwhile
+			m.version, m.hasLast = "", false // the store may have been restored meanwhile
 		}
 		m.mu.Unlock()
 		if err != nil || m.version == "" {
@@ -119,7 +120,7 @@ func (m *mirror[V]) advance(ctx context.Context) error {
 
 func (m *mirror[V]) follow(ctx context.Context, present witness) error {
 	if had, _ := strconv.ParseInt(m.version, 10, 64); had > present.version || m.inOutage { // the store may have been restored
-		m.version, m.inOutage = "", false
+		m.version, m.inOutage, m.hasLast = "", false, false
 	}
 	err := m.step(ctx, present.server, "")
 	if err == nil {
@@ -131,10 +132,17 @@ func (m *mirror[V]) follow(ctx context.Context, present witness) error {
 }
 
 // followCache reads the apiservers' caches through an outage. It visits them in turn, since any may have had the last change.
+// In a long outage they drop their caches. Their admission then keeps the rules that it had, and so does the mirror.
 func (m *mirror[V]) followCache(ctx context.Context, server *upstream.Server) error {
 	m.inOutage = true
 	m.move(server, len(m.servers)-1)
-	return m.step(ctx, server, "?resourceVersion=0")
+	err := m.step(ctx, server, "?resourceVersion=0")
+	if status, ok := errors.AsType[*upstream.StatusError](err); ok && status.NoCache && m.hasLast {
+		pause.For(ctx, watchTime)
+		return nil
+	}
+	m.hasLast = m.hasLast || err == nil
+	return err
 }
 
 func (m *mirror[V]) move(server *upstream.Server, to int) {

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -27,6 +28,8 @@ const WhoAmI = "/apis/authentication.k8s.io/v1/selfsubjectreviews"
 type StatusError struct {
 	Request string
 	Code    int
+	// NoCache says that the apiserver has lost its cache of the resource, and has yet to fill it again.
+	NoCache bool
 }
 
 func (e *StatusError) Error() string {
@@ -41,9 +44,9 @@ func (s *Server) Open(ctx context.Context, path string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := failureOf(r, response); err != nil {
+	if response.StatusCode >= http.StatusMultipleChoices {
 		defer response.Body.Close()
-		return nil, err
+		return nil, decode(r, response, nil)
 	}
 	return response.Body, nil
 }
@@ -85,7 +88,7 @@ func (s *Server) Feign(ctx context.Context, who user.Info, method, path string) 
 		return err
 	}
 	if !slices.Contains([]int{http.StatusForbidden, http.StatusNotAcceptable, http.StatusUnsupportedMediaType}, response.StatusCode) {
-		return &StatusError{method + " for a made-up node", response.StatusCode}
+		return &StatusError{Request: method + " for a made-up node", Code: response.StatusCode}
 	}
 	return nil
 }
@@ -124,15 +127,16 @@ func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err er
 
 func decode(r *http.Request, response *http.Response, answer any) error {
 	body, err := io.ReadAll(response.Body)
-	if err = cmp.Or(failureOf(r, response), err); err == nil && answer != nil {
+	if err = cmp.Or(failureOf(r, response, body), err); err == nil && answer != nil {
 		err = json.Unmarshal(body, answer)
 	}
 	return err
 }
 
-func failureOf(r *http.Request, response *http.Response) error {
+func failureOf(r *http.Request, response *http.Response, body []byte) error {
 	if response.StatusCode < 300 {
 		return nil
 	}
-	return &StatusError{r.Method + " " + r.URL.Path, response.StatusCode}
+	noCache := response.StatusCode == http.StatusTooManyRequests && bytes.Contains(body, []byte("storage is (re)initializing"))
+	return &StatusError{r.Method + " " + r.URL.Path, response.StatusCode, noCache}
 }

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/gate"
+)
+
+// widestWindow is for each apiserver. By default one has at least 73 seats at the level node-high.
+const widestWindow = 16
+
+// nodeWindows bound the nodes' requests for Nodes. An apiserver serves those and renewals at one priority level, so while
+// the shard with the Nodes is down they would take all of its seats. A cache may still answer then, so its reads have their own window.
+type nodeWindows struct{ writes, reads, cachedReads *gate.Window }
+
+func newNodeWindows(apiservers int) nodeWindows {
+	most := widestWindow * apiservers
+	return nodeWindows{gate.NewWindow(most), gate.NewWindow(most), gate.NewWindow(most)}
+}
+
+// window returns the one that a request must enter before it is forwarded, or nil.
+func (r *request) window() *gate.Window {
+	switch {
+	case !r.OfNodes || !r.caller.Node:
+		return nil
+	case r.method != http.MethodGet:
+		return r.nodes.writes
+	}
+	if query, _ := url.ParseQuery(r.query); query.Get("resourceVersion") != "" || r.Kind == apicall.Watch { // the apiserver also skips the pairs that do not parse
+		return r.nodes.cachedReads
+	}
+	return r.nodes.reads
+}
+
+// forwardInTurn lets a status wait for the rest of its patience. Any other request waits as long as its caller, as it would for the store.
+func (r *request) forwardInTurn() {
+	window := r.window()
+	if window == nil {
+		r.way.forward()
+		return
+	}
+	waiting, cancel := r.ctx, func() {}
+	if r.Kind == apicall.Status {
+		waiting, cancel = context.WithDeadline(r.ctx, r.began.Add(statusPolicy.Patience))
+	}
+	window.Enter(waiting, func(pass *gate.Pass) {
+		cancel()
+		if r.pass = pass; pass == nil {
+			r.turn.Leave(false)
+			r.refuse(shed, apicall.Shed())
+		} else {
+			r.way.forward()
+		}
+	})
+}
+
+// fromTheStore reports whether an apiserver must have found, or missed, an object to give a status.
+func fromTheStore(status int) bool {
+	return status < http.StatusMultipleChoices || status == http.StatusNotFound || status == http.StatusConflict
+}
