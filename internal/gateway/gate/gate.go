@@ -53,7 +53,7 @@ type Gate struct {
 func New(p Policy) *Gate {
 	now := time.Now()
 	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
-	g.seats = seats{mostOverdue: p.MostOverdue, overdueIn: map[string]int{}, slowAt: map[string]time.Duration{}}
+	g.seats = seats{mostOverdue: p.MostOverdue, overdueIn: map[string]int{}, marks: map[string]mark{}}
 	g.queue.Grace = p.Patience
 	return g
 }

@@ -8,35 +8,53 @@ import (
 const (
 	// A request that has had its seat for this long is waiting for something, such as a webhook, and not being worked on.
 	overdueAfter = 500 * time.Millisecond
-	// A namespace counts as slow for this long after an overdue request, unless another is served in time.
-	slowFor = time.Minute
+	// One that ends sooner than this may only have met a stall of the store, so it takes a second to make its namespace slow.
+	longestStall = 3 * time.Second
+	// A namespace's mark lasts this long. Finding a thousand slow ones takes minutes.
+	markedFor = 15 * time.Minute
 )
 
 // seats are a gate's requests that are under way. The queue shares out turns and not time, so a few slow requests could keep all
 // seats. They give them up when they are overdue. Namespaces that are known to be slow share a quarter of the places for overdue requests.
-// The rest are for finding out which others are.
+// The next half are for finding out which others are. After that, only namespaces that have shown themselves quick get seats.
 type seats struct {
 	mostOverdue    int
 	seated         int
 	oldest, newest *Turn // of those seated
 	overdue        int
-	overdueIn      map[string]int           // by namespace
-	slowAt         map[string]time.Duration // when a namespace's last overdue request ended
+	overdueIn      map[string]int  // by namespace
+	marks          map[string]mark // likewise
 	forgotAt       time.Duration
+}
+
+// A mark is what a namespace's last request has shown.
+type mark struct {
+	at    time.Duration // when it ended
+	quick bool          // it was served in time, while others were overdue. Otherwise it was overdue itself
+	slow  bool
 }
 
 // stuck lets a slow namespace have as many overdue requests as it leaves places for others of its like.
 func (s *seats) stuck(namespace string) bool {
-	_, slow := s.slowAt[namespace]
-	own := s.overdueIn[namespace]
-	return (slow || own > 0) && own >= s.mostOverdue/4-s.overdue
+	last, tried := s.marks[namespace]
+	if own := s.overdueIn[namespace]; own > 0 || last.slow {
+		return own >= s.mostOverdue/4-s.overdue
+	}
+	return !tried && s.overdue > s.mostOverdue/4*3
 }
 
 func (s *seats) leave(t *Turn, now time.Duration, served bool) {
-	if s.remove(t); t.overdue {
-		s.slowAt[t.namespace] = now
-	} else if served && now-t.since < overdueAfter {
-		delete(s.slowAt, t.namespace)
+	s.remove(t)
+	switch took := now - t.since; {
+	case t.overdue:
+		last, marked := s.marks[t.namespace]
+		again := marked && !last.quick && last.at <= t.since
+		s.marks[t.namespace] = mark{at: now, slow: last.slow || again || took >= longestStall}
+	case !served || took >= overdueAfter:
+	case s.overdue > 0:
+		s.marks[t.namespace] = mark{at: now, quick: true}
+	default:
+		delete(s.marks, t.namespace)
 	}
 }
 
@@ -70,7 +88,7 @@ func (s *seats) remove(t *Turn) {
 
 func (s *seats) freeOverdue(now time.Duration) {
 	if now-s.forgotAt > time.Second {
-		maps.DeleteFunc(s.slowAt, func(_ string, at time.Duration) bool { return now-at > slowFor })
+		maps.DeleteFunc(s.marks, func(_ string, m mark) bool { return now-m.at > markedFor })
 		s.forgotAt = now
 	}
 	for t := s.oldest; t != nil && now-t.since >= overdueAfter && s.overdue < s.mostOverdue; t = s.oldest {
