@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -125,49 +124,41 @@ func TestOnlyAnEventThatTheStoreRefusedGets429(t *testing.T) {
 	})
 }
 
-func TestARenewalPassesASilentAPIServer(t *testing.T) {
-	const never = 0
-	for name, c := range map[string]struct{ first, second, want int }{
-		"the second is applied":      {never, 200, 200},
-		"the first answers late":     {200, 409, 200},
-		"another writer came before": {409, 409, 409},
-		"the second may be applied":  {409, 504, 504},
-		"the first may be applied":   {504, 429, 504},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			var tries atomic.Int32
-			second := make(chan struct{})
-			serve := func(w http.ResponseWriter, r *http.Request) {
-				switch {
-				case tries.Add(1) > 1:
-					w.WriteHeader(c.second)
-					w.(http.Flusher).Flush()
-					close(second)
-				case c.first == never:
-					<-r.Context().Done()
-				default:
-					<-second
-					w.WriteHeader(c.first)
-				}
-				fmt.Fprint(w, strings.Repeat("a", 200_000)) // which is more than a window
-			}
-			r := newRig(t)
-			r.start(r.apiserver(serve), r.apiserver(serve)).node().call("PUT", leasePath, `{"metadata": {"uid": "a", "resourceVersion": "7"}}`).want(t, c.want)
-			eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
-		})
+func TestARenewalIsSentOnce(t *testing.T) {
+	t.Parallel()
+	for _, body := range []string{`{"metadata": {"resourceVersion": "7"}}`, `{"metadata": {"uid": "a", "resourceVersion": "7"}}`} {
+		r := newRig(t)
+		pause := func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }
+		a, b := r.apiserver(pause), r.apiserver(pause)
+		r.start(a, b).node().call("PUT", leasePath, body).want(t, 200)
+		if sent := a.served.Load() + b.served.Load(); sent != 1 {
+			t.Errorf("%s was sent %d times", body, sent)
+		}
 	}
 }
 
-func TestAPutThatCouldCreateItsLeaseIsSentOnce(t *testing.T) {
+func TestAFrozenAPIServerLetsGoOfItsRenewalsAndSeats(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	pause := func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) }
-	a, b := r.apiserver(pause), r.apiserver(pause)
-	r.start(a, b).node().call("PUT", leasePath, `{"metadata": {"resourceVersion": "7"}}`).want(t, 200)
-	if sent := a.served.Load() + b.served.Load(); sent != 1 {
-		t.Errorf("it was sent %d times", sent)
+	a, b := r.apiserver(hold), r.apiserver(nil)
+	node := r.start(a, b).node()
+	b.unready.Store(true)
+	r.await(b, false)
+	seats, renewal := r.handler.events.Stats().Seats, make(chan answer)
+	go func() { renewal <- node.call("PUT", leasePath, `{"metadata": {"uid": "a", "resourceVersion": "7"}}`) }()
+	for i := range seats {
+		go node.do(node.request("POST", fmt.Sprintf("/api/v1/namespaces/n%d/events", i), strings.NewReader("a")))
 	}
+	eventually(t, "the writes to arrive", func() bool { return a.served.Load() == int64(1+seats) })
+	a.frozen.Lock()
+	defer a.frozen.Unlock()
+	b.unready.Store(false)
+	froze := time.Now()
+	r.await(b, true)
+	node.call("POST", eventPath, "a").want(t, 200)
+	t.Log("an Event passed after", time.Since(froze))
+	(<-renewal).want(t, 504)
+	t.Log("the renewal failed after", time.Since(froze))
 }
 
 func TestRenewalsThatAnAPIServerFailsAreCounted(t *testing.T) {

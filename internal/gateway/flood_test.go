@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/gateway/gate"
 )
 
 func TestAFloodIsShedAndNothingRefusedIsApplied(t *testing.T) {
@@ -180,4 +182,13 @@ func TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown(t *testing.T) 
 		all.Wait()
 		node.call("PATCH", otherPath+"/status", "{}").want(t, 200)
 	})
+}
+
+func TestTheLastGateRefusesNothing(t *testing.T) {
+	t.Parallel()
+	r := before(t, nil)
+	for range gate.MostSeats {
+		r.handler.others.Join("", 0, func(*gate.Turn) {})
+	}
+	r.client(issue(r.ca, time.Hour, "bob")).call("GET", otherPath, "").want(t, 200)
 }

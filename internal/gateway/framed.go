@@ -106,11 +106,7 @@ func (f *framed) forward() {
 	if f.relay.Store(relay); f.abandoned() {
 		relay.Cancel()
 	}
-	if f.Kind == apicall.Lease && f.method == http.MethodPut {
-		f.apiservers.StartUrgently(relay)
-	} else {
-		f.apiservers.Start(relay)
-	}
+	f.apiservers.Start(relay)
 }
 
 func (f *framed) Began(status int, fields []h2.Field, last bool) {

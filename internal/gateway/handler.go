@@ -22,6 +22,8 @@ const (
 	arrivalTime = time.Minute
 	// Only an Event keeps its seat for longer than this, so a resource whose shard is down does not hold up the others at its gate.
 	longestSeat = 250 * time.Millisecond
+	// The last gate only delays. A request that its queue drops joins again after rejoinAfter, and goes with no seat before longestDelay is over.
+	rejoinAfter, longestDelay = 500 * time.Millisecond, 20 * time.Second
 )
 
 var (
@@ -30,7 +32,7 @@ var (
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
-	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, OnlyFloods: true, LeaseAllowance: 10 * time.Millisecond, Patience: 20 * time.Second}
+	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, OnlyFloods: true, LeaseAllowance: 10 * time.Millisecond, Patience: 5 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
 	// No apiserver works on them, so only the gateway's own lag takes seats away.
 	directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}

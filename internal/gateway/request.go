@@ -115,7 +115,20 @@ func (r *request) proceed() {
 	}
 }
 
+// rejoin is for a request that the last gate has dropped.
+func (r *request) rejoin() {
+	if time.Since(r.began)+rejoinAfter+otherPolicy.Patience < longestDelay {
+		time.AfterFunc(rejoinAfter, r.proceed)
+	} else {
+		r.send()
+	}
+}
+
 func (r *request) seated(turn *gate.Turn) {
+	if turn == nil && !r.abandoned() && r.gate() == r.others {
+		r.rejoin()
+		return
+	}
 	if r.turn = turn; turn == nil || r.abandoned() {
 		r.refuse(shed, apicall.Shed())
 		turn.Leave(false)

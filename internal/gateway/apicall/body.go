@@ -3,7 +3,6 @@ package apicall
 import (
 	"bytes"
 
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/util/json"
 )
@@ -15,10 +14,4 @@ func decode(body []byte, object interface{ Unmarshal([]byte) error }) bool {
 		return envelope.Unmarshal(rest) == nil && object.Unmarshal(envelope.Raw) == nil
 	}
 	return json.Unmarshal(body, object) == nil
-}
-
-// ReplacesOneVersion reports whether a PUT's body names both a UID and a version. With no UID, a PUT creates a missing Lease, whatever version it names.
-func ReplacesOneVersion(body []byte) bool {
-	var object metav1.PartialObjectMetadata
-	return decode(body, &object) && object.UID != "" && object.ResourceVersion != ""
 }

@@ -52,9 +52,13 @@ func (s *Set) keepRecalling(ctx context.Context) {
 	for pause.For(ctx, probeEvery/2) {
 		for _, server := range s.servers {
 			for kind, after := range recallAfter {
-				server.recalls[kind].keep(after > 0 && slices.ContainsFunc(s.servers, func(o *Server) bool {
+				cause := after > 0 && slices.ContainsFunc(s.servers, func(o *Server) bool {
 					return o.takes(apicall.Kind(kind)) && o.Ready() && HealthiestFirst(o, server) < 0
-				}), after)
+				})
+				if apicall.Kind(kind) == apicall.Lease && server.health.Load() == silent && server.owed[kind].SilentFor(probeTimeout) {
+					after = 0 // it has frozen, and a kubelet repeats a renewal as soon as it has failed
+				}
+				server.recalls[kind].keep(cause, after)
 			}
 			server.loneWatches.keep(server.health.Load() == silent, recallAfter[apicall.Watch])
 		}

@@ -35,19 +35,16 @@ type Relay struct {
 
 	mu       sync.Mutex
 	call     *h2.Call
-	urgent   *urgent // in place of a call
 	canceled bool
 }
 
 // Start sends a request. Its Receiver may be called before Start returns.
-func (s *Set) Start(r *Relay) { s.startAt(s.choose(r.Kind, r.Caller, r.tried), r) }
-
-func (s *Set) startAt(server *Server, r *Relay) {
-	if r.set, r.Server = s, server; server == nil {
+func (s *Set) Start(r *Relay) {
+	if r.set, r.Server = s, s.choose(r.Kind, r.Caller, r.tried); r.Server == nil {
 		r.Receiver.Failed(ErrUnsent)
 		return
 	}
-	r.owed, r.over = true, server.recalls[r.Kind].add(r.Cancel)
+	r.owed, r.over = true, r.Server.recalls[r.Kind].add(r.Cancel)
 	r.Server.owed[r.Kind].Add()
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
@@ -91,20 +88,14 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 func (r *Relay) Widen(bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.urgent != nil {
-		r.urgent.widen(bytes)
-	} else {
-		r.call.Widen(bytes)
-	}
+	r.call.Widen(bytes)
 }
 
 // Cancel makes the request fail, unless it has ended.
 func (r *Relay) Cancel() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.canceled = true; r.urgent != nil {
-		r.urgent.cancel()
-	} else if r.call != nil {
+	if r.canceled = true; r.call != nil {
 		r.call.Cancel()
 	}
 }
