@@ -17,3 +17,5 @@ We did not take the 30 ms of direct renewals. On a quiet gateway, each renewal t
 - An apiserver that waits for a frozen router answers its other renewals, so it is not silent. A second try by the request's age alone would double the load of apiservers that are overloaded.
 - When a gateway's machine vanishes, nothing of ours is left on the node's connection, and client-go keeps that for 45 s. Only the load balancer or the kubelet's own settings can shorten it.
   `TestANodeLeavesAGatewayWhoseMachineHasVanished` shows the stall, and that the manual's variables end it.
+
+**Later.** The second try and its tests were [replaced by an early 504](the-gateway-broke-three-released-promises.md).

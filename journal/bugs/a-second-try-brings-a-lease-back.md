@@ -13,3 +13,5 @@ The losing try is not canceled. That would leave a race, and its apiserver would
 **Tests.** `TestAPutThatCouldCreateItsLeaseIsSentOnce` and `TestOnlyAUIDWithAVersionReplacesOneVersion`. `TestARenewalPassesASilentAPIServer` now sends such a body, with the same assertions.
 
 **Cost.** Other PUTs wait for a frozen apiserver, as in 22ef8551. Not measured.
+
+**Later.** The second try and its tests were [replaced by an early 504](the-gateway-broke-three-released-promises.md).
