@@ -38,6 +38,9 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	}
 	shard := s.cluster.Shard(n.Name)
 	if shard.Split == topology.Copying {
+		if err := s.passVersionOn(ctx, shard); err != nil { // before it gets a part of any TTL lease
+			return err
+		}
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
 			return err
 		}
@@ -62,12 +65,21 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	if err := s.withMover(s.cluster, n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
 		return err
 	}
-	if err := s.raiseVersion(ctx, s.cluster.Shard(n.Name), s.client.DescribeShard(ctx, shard.From).ClusterVersion()); err != nil {
+	if err := s.passVersionOn(ctx, shard); err != nil { // an earlier release may have begun the split
 		return err
 	}
 	s.say("%s holds %s. The cluster runs generation %d, which is cluster.yaml in each machine's directory",
 		n.Name, shard.Prefixes[0], s.cluster.Generation)
 	return nil
+}
+
+// passVersionOn gives a new shard the cluster version of the one that it is split off.
+func (s *session) passVersionOn(ctx context.Context, shard *topology.Shard) error {
+	inForce := s.client.DescribeShard(ctx, shard.From).ClusterVersion()
+	if inForce == 0 {
+		return fmt.Errorf("no replica of %s answers: start it, and run the command again", shard.From.Name)
+	}
+	return s.raiseVersion(ctx, s.cluster.Shard(shard.Name), inForce)
 }
 
 // withMover lends use a Mover for a shard, as a file has that.
