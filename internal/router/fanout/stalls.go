@@ -61,8 +61,13 @@ func (h *Hub) watchStalls(ctx context.Context, source stripedSource) {
 
 // noteStalls brings Hub.stalls up to date, and returns the streams of those that are overdue.
 func (h *Hub) noteStalls() []*stream {
+	leaderless := h.leaderless()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if leaderless { // so no stripe stores anything
+		h.stalls = nil
+		return nil
+	}
 	stalls, overdue := map[*watcher]stall{}, map[*stream]bool{}
 	for in := range h.interests.all() {
 		stalled := h.stalled(in)

@@ -36,6 +36,13 @@ func (s *shardWithAStripe) Stalled(r shardapi.KeyRange) bool {
 	return s.down.Load() && (string(r.Start) < "b" || s.hashed.Load() && string(r.End) != string(r.Start)+"\x00")
 }
 
+// View has the last revision even without a leader, as a real client's does.
+func (s *shardWithAStripe) View() shardclient.View {
+	v := s.testShard.View()
+	v.Revision = s.leader.Stats().Revision
+	return v
+}
+
 func (s *shardWithAStripe) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if request, _ := shardapi.ParseChangesRequest(q.Body); !q.Linearizable && slices.ContainsFunc(request.Ranges, s.Stalled) {
 		return shardapi.Reply{Code: shardapi.NoLeader}, nil
@@ -115,4 +122,24 @@ func TestWatchesOfKeysInSoundStripesGoOnWhateverTheKeys(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWatchOutlastsAnOutageOfAWholeStripedShard(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, whole *testShard, c *testClient) {
+		s := addStripe(whole)
+		c.watch(prefix("a", 0))
+		s.down.Store(true)
+		time.Sleep(time.Second) // for the poll in flight to end
+		s.put("a1", "")
+		time.Sleep(2 * stallCheckEvery)
+		s.setLeader(false)
+		time.Sleep(2 * stallLimit)
+		if err := context.Cause(c.ctx); err != nil {
+			t.Fatal("the stream ended with", err)
+		}
+		s.setLeader(true)
+		c.expectSilence(stallLimit / 2) // the stripe may return later
+		s.down.Store(false)
+		c.expect("0@2 a1")
+	})
 }
