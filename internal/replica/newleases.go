@@ -9,7 +9,7 @@ import (
 
 // Every stripe is told of each new lease, and a put gets its revision through the same queue of directives.
 // So while that is long, an ordering group takes only fewLeases a second from each flow. Parts count as one flow.
-const mostQueuedDirectives, fewLeases = 1 << 14, 16
+const mostQueuedDirectives, fewLeases = 1 << 11, 16
 
 // A leaseRation counts each flow's new leases from one router in one second, by the flow's hash.
 type leaseRation struct {

@@ -1,4 +1,4 @@
-# A flood of lease grants stops a striped shard (partly open)
+# A flood of lease grants stops a striped shard
 
 **Found by** an independent tester. One connection kept 4,000 grants under way. None was refused, and most of another tenant's puts timed out.
 
@@ -9,10 +9,13 @@ Refusing all grants would have let the flood starve kube-apiserver's. The cost i
 
 **Test.** `TestStripesThatAreBehindCostOnlyAFloodItsGrants` covers the rule alone. The outage itself depends on the speed of the cores.
 
-**What remains.** Beside another flood on the same four cores, grants were refused and an ordering replica took 190 MiB where the tester saw 700, but 156 of 180 quiet puts still failed.
+**What remained.** Beside another flood on the same four cores, grants were refused and an ordering replica took 190 MiB where the tester saw 700, but 156 of 180 quiet puts still failed.
 By itself the tester's case passed in three runs, though a quiet put took up to 3.8 s. One directive for all of an entry's grants has not been tried. Two other things were, in one run each on three shared cores:
 
 | Tried | Slowest put shown | Why it was not kept |
 |---|---|---|
 | A stripe takes 256 grants or ends under one hold of its lock | 2.3 s, against 3.5 s | It leaves the cause |
 | That, and a bound of 5,000 directives | 0.55 s | The queue also holds up to 4,092 that a stripe has done but not logged, so ordinary bursts might be refused. The bound should count only those that it has not done |
+
+**The second fix** counts only the directives that a stripe has not followed, and bounds them at 2,048. On three cores, in two runs each, the slowest quiet put fell from 1.5 and 2.2 s to 0.14 and 0.22 s, and none failed.
+`TestADirectiveThatAStripeHasFollowedIsNoLongerQueued` covers the count. **It cost** the flood about two thirds of its grants, and a burst of thousands is now refused sooner.

@@ -1,4 +1,4 @@
-# Lists of TTL leases slow renewals (partly open)
+# Lists of TTL leases slow renewals
 
 **Found by** an independent tester, with 200 callers that listed 200,000 leases.
 
@@ -8,4 +8,5 @@
 
 **Test.** `TestAListOfManyLeasesIsPricedBeforeItBegins`.
 
-**What remains.** In one run on a busy machine the renewals' p99 was 114 ms, where the tester saw 0.4 to 1.2 s. A later run on three shared cores gave 116 ms, and its control, which lists no leases, 102 ms. So those cores cannot tell whether anything is left of it.
+**Reruns.** In one run on a busy machine the renewals' p99 was 114 ms, where the tester saw 0.4 to 1.2 s. A later run on three shared cores gave 116 ms, and its control, which lists no leases, 102 ms. So those cores cannot tell whether anything is left of it.
+Three later runs on three cores gave 26, 22 and 19 ms, and the control 24 ms, so we closed it.

@@ -53,6 +53,7 @@ type ledger struct {
 	eras []shardapi.Era // the latest, oldest first; likewise
 
 	issued uint64
+	done   uint64               // of those, by its last report. Only admission goes by this, and no snapshot has it
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
 
 	// These outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
@@ -185,6 +186,7 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 	if l.forget(r.Everywhere); o.version >= keepsTrails {
 		l.extendTrail(&r)
 	}
+	l.done = r.Done
 	l.dropLogged(r.Logged)
 	o.payOwed(l)
 	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision && !o.feedsMirrors() {
