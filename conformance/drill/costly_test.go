@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/drill/report"
 	"example.com/keyspace.git/internal/testkit/drill/scenario"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // The targets of these scenarios are outcomes: renewals stored, the offender refused, the bystander served, memory bounded.
@@ -28,9 +26,6 @@ func TestACostlyClientStopsNobodyElse(t *testing.T) {
 				for _, check := range r.Checks {
 					if check.Kind == report.Target && !check.Passed {
 						t.Errorf("missed %s: %s; errors: %v", check.Name, check.Measured, r.Errors)
-					}
-					if s.Name == scenario.CostlyPrefix+"swaps" && check.Kind == report.Promise && strings.HasPrefix(check.Name, "lease write p99") && !check.Passed {
-						knownbug.MayShow(t, "a flood of swaps slows renewals on few cores", errors.New("the lease p99 is "+check.Measured))
 					}
 				}
 				if offender := r.Flows[record.Offender]; offender.Stored+offender.Refused == 0 {

@@ -1,9 +1,13 @@
 package etcdapi
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -68,8 +72,33 @@ func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
 	cluster = harness.Start(t, harness.Options{Config: "shards: [default]"})
 	proxy := proxyTo(t, cluster)
 	put(t, proxy, defaultKey, "") // once it listens
-	// The cancel may overtake the put.
-	knownbug.MayShow(t, "a read does not settle the write of a caller behind the proxy", putLate(t, cluster, proxy.Endpoints()[0]))
+	client, line := dialHeld(t, cluster, proxy.Endpoints()[0])
+	call, applied := writingCalls["put"](t, client, cluster.Client(""))
+	put(t, client, defaultKey, "")
+	line.hold()
+	ctx, cancel := context.WithCancel(t.Context())
+	var calling sync.WaitGroup
+	calling.Go(func() { call(ctx) })
+	var request []byte
+	eventually(t, "the put to be on the line", func() bool {
+		line.mu.Lock()
+		defer line.mu.Unlock()
+		request = bytes.Clone(line.held.Bytes())
+		return bytes.Contains(request, []byte(t.Name()))
+	})
+	cancel()
+	if calling.Wait(); applied() {
+		t.Fatal("it was applied before it arrived")
+	}
+	_, err := line.router.Write(request) // and the cancel stays behind
+	must(t, err)
+	var late error
+	for end := time.Now().Add(harness.Patience); late == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if applied() {
+			late = errors.New("it was applied after a read had missed it")
+		}
+	}
+	knownbug.Shows(t, "a read does not settle the write of a caller behind the proxy", late)
 }
 
 // putLate lets a put arrive after its caller has given up, and a read has missed it. It returns an error if that put is applied.

@@ -1,12 +1,12 @@
 package etcdapi
 
 import (
+	"bytes"
 	"context"
 	"fmt"
-	"math/rand/v2"
+	"runtime/debug"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,75 +74,87 @@ func TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
 	for name, endpoint := range map[string]string{"Keyspace": cluster.Endpoints("")[0], "etcd": cluster.StartEtcd(0)} {
 		client := cluster.Dial(nil, endpoint)
-		if !refuseAsAnotherEnds(t, client, time.Hour, harness.Patience) {
+		if !refuseBesideAnother(t, client, false, harness.Patience) {
 			t.Errorf("with %s, a caller hangs though the other watch goes on", name)
 		}
-		var tries, hung atomic.Int64
-		var running sync.WaitGroup
-		for range 16 {
-			running.Go(func() {
-				for end := time.Now().Add(time.Second); time.Now().Before(end); tries.Add(1) {
-					if !refuseAsAnotherEnds(t, client, rand.N(2*time.Millisecond), 2*time.Second) {
-						hung.Add(1)
-					}
-				}
-			})
-		}
-		running.Wait()
 		var hangs error
-		if hung.Load() > 0 {
-			hangs = fmt.Errorf("with %s, %d of %d callers got no answer", name, hung.Load(), tries.Load())
+		if !refuseBesideAnother(t, client, true, time.Second) {
+			hangs = fmt.Errorf("with %s, the caller got no answer", name)
 		}
-		knownbug.MayShow(t, "clientv3 hangs when a stream's last other watch ends as one is refused", hangs)
+		knownbug.Shows(t, "clientv3 hangs when a stream's last other watch ends as one is refused", hangs)
 	}
 }
 
-// refuseAsAnotherEnds reports whether a refusal passed through clientv3 within patience. If not, its watcher cannot be closed.
-func refuseAsAnotherEnds(t *testing.T, client *clientv3.Client, otherLasts, patience time.Duration) (answered bool) {
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+// refuseBesideAnother reports whether a refusal passed through clientv3 within patience. If not, its watcher cannot be closed.
+func refuseBesideAnother(t *testing.T, client *clientv3.Client, otherEnds bool, patience time.Duration) (answered bool) {
+	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	other, endOther := context.WithCancel(ctx)
-	var arrived atomic.Bool
-	watcher := clientv3.NewWatchFromWatchClient(tappedWatches{pb.NewWatchClient(client.ActiveConnection()), func(r *pb.WatchResponse) {
-		if r.Created && r.Canceled && !arrived.Swap(true) {
-			time.AfterFunc(patience, cancel)
-		}
-	}}, client)
-	watcher.Watch(other, "/other")
-	defer time.AfterFunc(otherLasts, endOther).Stop()
-	response := <-watcher.Watch(ctx, "/b", clientv3.WithRange("/a"))
-	if !arrived.Load() {
-		t.Errorf("the server sent no refusal, and the watch got %v", response.Err())
+	defer endOther()
+	taken, goOn, answer := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	watcher := clientv3.NewWatchFromWatchClient(tappedWatches{pb.NewWatchClient(client.ActiveConnection()), sync.OnceFunc(func() { close(taken) })}, client)
+	others := watcher.Watch(other, "/other")
+	go func() {
+		response := <-watcher.Watch(heldWatch{ctx, goOn}, "/b", clientv3.WithRange("/a"))
+		answer <- response.Err()
+	}()
+	select {
+	case <-taken:
+	case <-time.After(harness.Patience):
+		t.Fatal("the server sent no refusal")
 	}
-	if answered = ctx.Err() == nil; answered {
+	if otherEnds {
+		endOther()
+		<-others
+	}
+	close(goOn)
+	select {
+	case err := <-answer:
 		go watcher.Close()
-		if err := response.Err(); err == nil || !strings.Contains(err.Error(), "range is empty") {
+		if err == nil || !strings.Contains(err.Error(), "range is empty") {
 			t.Errorf("the watch got %v", err)
 		}
+		return true
+	case <-time.After(patience):
+		return false
 	}
-	return answered
 }
 
-// tappedWatches show each response before clientv3 has it.
+// A heldWatch is a context that keeps clientv3's goroutine for its watch from running, as a busy scheduler can.
+type heldWatch struct {
+	context.Context
+	goOn chan struct{}
+}
+
+func (c heldWatch) Done() <-chan struct{} {
+	if bytes.Contains(debug.Stack(), []byte("serveSubstream(")) {
+		<-c.goOn
+	}
+	return c.Context.Done()
+}
+
+// tappedWatches tell when clientv3 has taken a refusal, and asks for more.
 type tappedWatches struct {
 	pb.WatchClient
-	show func(*pb.WatchResponse)
+	taken func()
 }
 
 func (c tappedWatches) Watch(ctx context.Context, options ...grpc.CallOption) (pb.Watch_WatchClient, error) {
 	stream, err := c.WatchClient.Watch(ctx, options...)
-	return tappedStream{stream, c.show}, err
+	return &tappedStream{Watch_WatchClient: stream, taken: c.taken}, err
 }
 
 type tappedStream struct {
 	pb.Watch_WatchClient
-	show func(*pb.WatchResponse)
+	taken   func()
+	refused bool
 }
 
-func (s tappedStream) Recv() (*pb.WatchResponse, error) {
-	response, err := s.Watch_WatchClient.Recv()
-	if err == nil {
-		s.show(response)
+func (s *tappedStream) Recv() (*pb.WatchResponse, error) {
+	if s.refused {
+		s.taken()
 	}
+	response, err := s.Watch_WatchClient.Recv()
+	s.refused = response.GetCreated() && response.GetCanceled()
 	return response, err
 }

@@ -40,10 +40,13 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		time.Sleep(2 * switches.LateSyncDelay)
 		s.eventually("the slow stripe takes a write", func() bool { return s.putWithin(10*time.Second, client, key, "") == nil })
 
-		_ = s.putWithin(switches.LateSyncDelay/8, client, key, "") // so it is given up
-		soon, cancelGet := context.WithTimeout(ctx, switches.LateSyncDelay/2)
-		defer cancelGet()
-		_, err := client.Get(soon, other)
+		var err error
+		for err == nil && ctx.Err() == nil { // a put can be given up before it is sent
+			_ = s.putWithin(switches.LateSyncDelay/8, client, key, "")
+			soon, cancelGet := context.WithTimeout(s.t.Context(), switches.LateSyncDelay/2)
+			_, err = client.Get(soon, other)
+			cancelGet()
+		}
 		if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, rpctypes.ErrTimeout) && status.Code(err) != codes.DeadlineExceeded {
 			s.t.Errorf("the get was not only late: %v", err)
 		}
@@ -53,6 +56,6 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 			_, err := client.Get(later, other)
 			return err == nil
 		})
-		knownbug.MayShow(s.t, "a write to a slow stripe that was given up delays gets of all stripes", err) // unless it was never sent
+		knownbug.Shows(s.t, "a write to a slow stripe that was given up delays gets of all stripes", err)
 	})
 }

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -58,22 +59,27 @@ func TestAClientThatMayNotDeleteMovesNoNewKeyBeforeFinalize(t *testing.T) {
 	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
 	lease, err := alice.Grant(patient(t), 600)
 	check(t, err)
+	ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
+	var writing sync.WaitGroup
+	defer writing.Wait()
+	defer stop()
+	writing.Go(func() {
+		for ctx.Err() == nil { // if these fail, the bug does not show
+			_, _ = owner.Delete(ctx, "/ledger/key")
+			_, _ = owner.Put(ctx, "/ledger/key", "paid")
+		}
+	})
 	var moved error
-	for i := 0; i < 100 && moved == nil; i++ {
-		key := fmt.Sprint("/ledger/", i)
-		var moving sync.WaitGroup
-		moving.Go(func() {
-			if _, err := alice.Put(patient(t), key, "", clientv3.WithLease(lease.ID)); err != nil && !errors.Is(err, rpctypes.ErrPermissionDenied) {
-				t.Error(err)
-			}
-		})
-		put(t, owner, "/ledger/ahead", "") // which takes as long as the other's first attempt
-		put(t, owner, key, "paid")
-		if moving.Wait(); list(t, owner, key).Kvs[0].Lease != 0 {
-			moved = fmt.Errorf("%s is on the lease", key)
+	for try := 1; moved == nil && ctx.Err() == nil; try++ {
+		switch r, err := alice.Put(patient(t), "/ledger/key", "", clientv3.WithLease(lease.ID), clientv3.WithPrevKV()); {
+		case errors.Is(err, rpctypes.ErrPermissionDenied):
+		case err != nil:
+			t.Fatal(err)
+		case r.PrevKv != nil && r.PrevKv.Lease == 0:
+			moved = fmt.Errorf("try %d put the key on the lease", try)
 		}
 	}
-	knownbug.MayShow(t, "Before finalize, a client that may not delete can move a key to its lease as the key is written", moved)
+	knownbug.Shows(t, "Before finalize, a client that may not delete can move a key to its lease as the key is written", moved)
 }
 
 func gateBeforeFinalize(t *testing.T) gate {

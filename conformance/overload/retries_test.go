@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,24 +23,26 @@ func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
 	expectPut(t, kv, "/registry/events/bank/e", nil)
 	ctx, stop := context.WithCancel(t.Context())
 	var callers sync.WaitGroup
+	var refused atomic.Int64
 	defer callers.Wait()
 	defer stop()
 	for range 4000 {
 		callers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = kv.Put(ctx, "/registry/events/shop/e", "")
+				refused.Add(1)
 			}
 		})
 	}
 	var slow error
-	for range 3 {
-		began := time.Now()
+	for puts, end := 0, time.Now().Add(harness.Patience); puts < 3 || slow == nil && time.Now().Before(end); puts++ { // the first may come before the callers
+		began, before := time.Now(), refused.Load()
 		if err := put(t, kv, "/registry/events/bank/e", 1); !errors.Is(err, rpctypes.ErrTimeout) { // which is a long wait
 			check(t, err)
 		}
-		if took := time.Since(began); took > 50*time.Millisecond {
-			slow = fmt.Errorf("a quiet put took %v", took)
+		if ahead := refused.Load() - before; ahead > 1000 {
+			slow = fmt.Errorf("a quiet put took %v, behind %d retries", time.Since(began), ahead)
 		}
 	}
-	knownbug.MayShow(t, "a quiet tenant waits behind retries on its connection", slow)
+	knownbug.Shows(t, "a quiet tenant waits behind retries on its connection", slow)
 }

@@ -13,3 +13,5 @@ The cluster and its load shared eight cores, while other tests used the same dis
 | | 139, 162, 112 |
 
 That test judges the last period, so it failed in two of the newer build's three runs. Both builds pass 100 ms in some period. These runs cannot tell whether the newer is slower, or how much is due to the shared cores.
+
+The drill of swaps had a marker for this, which could never fail. It did not show in two runs on three cores, and whether it does depends on the host's spare CPU. So we removed the marker, and the bug stays open with no test.
