@@ -79,6 +79,9 @@ func openRecovered(cmd *cobra.Command, client *adminapi.Client, shard *topology.
 	if err != nil {
 		return err
 	}
+	if owns, err := client.Owns(cmd.Context(), shard, client.Cluster.Ownership(client.Cluster.Shard(shard.Name))); err == nil && !owns && shard.Whole == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has given keys to another shard, and the catalog has forgotten that: it serves no client until you run that `keyspace split` again\n", shard.Name)
+	}
 	if loading, err := client.IsLoading(cmd.Context(), shard); !loading {
 		return err
 	}

@@ -31,6 +31,9 @@ func splitCommand() *cobra.Command {
 		if err := kubeflags.CheckPrefix(client.Cluster, shard.Name, shard.Prefix); err != nil && !noKubernetes {
 			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)
 		}
+		if recalled, err := change.RecallSplit(cmd.Context(), client, shard, cmd.OutOrStdout()); recalled || err != nil {
+			return err
+		}
 		return change.Split(cmd.Context(), client, shard, cmd.OutOrStdout())
 	})
 }

@@ -284,3 +284,54 @@ func TestASplitWhoseEndTheCatalogForgotIsFinishedAgain(t *testing.T) {
 	expect(t, client, sales+"a", "v")
 	expect(t, client, "key", "v")
 }
+
+// forgetASplit recovers the catalog from c, which has missed a whole split. b is wiped, and a is off.
+func forgetASplit(t *testing.T) (_ *fleet, _ *clientv3.Client, onC string) {
+	f, client := foundThree(t, "default")
+	put(t, client, sales+"a", "old")
+	f.change("check")
+	onC = filepath.Join(f.Dir, "c")
+	f.stop("c")
+	f.add("d")
+	f.change("replace-machine", "c", "d")
+	f.change("split", sales, "sales")
+	put(t, client, sales+"a", "new")
+	put(t, client, "key", "v")
+	f.change("check")
+	write(t, f.ConfigFile, read(t, filepath.Join(onC, "cluster.yaml")))
+	f.wipe("d")
+	f.leaveOnlyTheCopyOnC()
+	f.recoverOnC("--catalog")
+	return f, client, onC
+}
+
+func (f *fleet) awaitTheRecoveredFileOnA() {
+	f.start("a")
+	f.waitUntil("a to take the recovered file", func() bool { return f.fileOn("a").Shard("sales") == nil })
+	f.awaitReplicasOn("c", "a", "b")
+}
+
+func TestASplitThatTheCatalogForgotIsRecalled(t *testing.T) {
+	t.Parallel()
+	f, client, onC := forgetASplit(t)
+	f.awaitTheRecoveredFileOnA()
+	if said := run(t, f.Cluster, "recover", "--shard", "default", "--accept-data-loss", "--dir", onC); !strings.Contains(said, "`keyspace split` again") {
+		t.Errorf("recover does not tell of the split:\n%s", said)
+	}
+	refused(t, f.Cluster, "the same prefix", "split", sales+"part/", "sales", "--no-kubernetes", "--dir", onC)
+	run(t, f.Cluster, "split", sales, "sales", "--dir", onC)
+	expect(t, client, "key", "v")
+	f.recoverOnC("--shard", "sales")
+	expect(t, client, sales+"a", "new")
+}
+
+func TestANewShardRunsNoLogOfASplitThatARecoveryUndid(t *testing.T) {
+	t.Parallel()
+	f, client, onC := forgetASplit(t)
+	f.recoverOnC("--shard", "default")
+	f.awaitTheRecoveredFileOnA()
+	f.waitReadyOn("c", 1)
+	refused(t, f.Cluster, "the log of an earlier shard", "split", sales, "sales", "--dir", onC)
+	run(t, f.Cluster, "split", sales, "shop", "--dir", onC)
+	expect(t, client, sales+"a", "old")
+}

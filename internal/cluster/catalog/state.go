@@ -136,9 +136,10 @@ type Request struct {
 	Cap *quota.Cap `json:"cap,omitempty"`
 	// Brake is likewise set or released.
 	Brake *Brake `json:"brake,omitempty"`
-	// Revert and Reseat are no operations either. Only a recovery asks for them.
-	Revert *Reversion `json:"revert,omitempty"`
-	Reseat *Reseating `json:"reseat,omitempty"`
+	// Revert, Reseat and Recall are no operations either. Only a recovery needs them.
+	Revert *Reversion      `json:"revert,omitempty"`
+	Reseat *Reseating      `json:"reseat,omitempty"`
+	Recall *ForgottenSplit `json:"recall,omitempty"`
 }
 
 // Progress is what the leader has seen of the operation. A new leader begins it anew.
@@ -162,4 +163,13 @@ type Reseating struct {
 	Group   string   `json:"group"`
 	Members []uint64 `json:"members"`
 	Empty   []uint64 `json:"empty,omitempty"` // those that make way for them, having no log
+}
+
+// A ForgottenSplit has ended, so its shard is listed again without being founded.
+type ForgottenSplit struct {
+	Shard    string            `json:"shard"`
+	Prefix   string            `json:"prefix"`
+	Class    string            `json:"class,omitempty"`
+	Replicas int               `json:"replicas,omitempty"`
+	Places   map[string]string `json:"places"` // the machines that have logs, by the replica's ID
 }

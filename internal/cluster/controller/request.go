@@ -28,6 +28,8 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return revert(next, file, *request.Revert)
 	case request.Reseat != nil:
 		return reseat(next, file, *request.Reseat)
+	case request.Recall != nil:
+		return recall(next, file, *request.Recall)
 	case request.Rules != nil && request.Rules.Equal(file.Admission):
 		return nil, nil
 	case request.Rules != nil:

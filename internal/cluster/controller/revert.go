@@ -52,3 +52,15 @@ func reseat(next *catalog.State, file *topology.Cluster, to catalog.Reseating) (
 	}
 	return next, setFile(next, reseated)
 }
+
+// recall is Grant for a ForgottenSplit.
+func recall(next *catalog.State, file *topology.Cluster, split catalog.ForgottenSplit) (*catalog.State, error) {
+	if file.Shard(split.Shard) != nil {
+		return nil, nil
+	}
+	done, err := file.WithSplit(topology.NewShard{Name: split.Shard, Prefix: split.Prefix, Class: topology.Class(split.Class), Replicas: split.Replicas}, split.Places)
+	if err != nil {
+		return nil, err
+	}
+	return next, setFile(next, done.WithGeneration(file.Generation+1))
+}

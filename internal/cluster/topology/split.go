@@ -159,10 +159,24 @@ type NewShard struct {
 }
 
 // BeginSplit returns c with a copying shard added. Every process keeps its place.
-func (c *Cluster) BeginSplit(n NewShard) (*Cluster, error) {
+func (c *Cluster) BeginSplit(n NewShard) (*Cluster, error) { return c.beginSplit(n, c.file.Placement) }
+
+// WithSplit returns c after a whole split. places has the machines of some of the new replicas, by their IDs.
+func (c *Cluster) WithSplit(n NewShard, places map[string]string) (*Cluster, error) {
+	placement := map[string]string{}
+	maps.Copy(placement, c.file.Placement)
+	maps.Copy(placement, places)
+	begun, err := c.beginSplit(n, placement)
+	if err != nil {
+		return nil, err
+	}
+	return begun.EndSplit()
+}
+
+func (c *Cluster) beginSplit(n NewShard, placement map[string]string) (*Cluster, error) {
 	prefix := strings.TrimSuffix(n.Prefix, "/") + "/"
 	s := &source{file: c.file}
-	if len(s.Shards) == 0 {
+	if s.Placement = placement; len(s.Shards) == 0 {
 		s.Shards = standardShards
 	}
 	added := shardEntry{Name: n.Name, Class: n.Class, Prefixes: []string{prefix}, Replicas: n.Replicas, Split: Copying}

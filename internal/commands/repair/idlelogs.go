@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -56,9 +55,9 @@ func reseatMoved(ctx context.Context, own *adminapi.Client, state catalog.State,
 		var misplaced []string
 		for _, log := range moved {
 			id, seat := group.ReplicaID(log.Member), roster.Seat(log.Member)
-			_, _ = fmt.Fprintf(progress, "the catalog has forgotten that %s ran on %s, which has its log in %q\n", id, log.machine, log.Folder)
-			if seat > len(group.Wanted) || group.Wanted[seat-1].Machine != log.machine {
-				misplaced = append(misplaced, id+" on "+log.machine)
+			_, _ = fmt.Fprintf(progress, "the catalog has forgotten that %s ran on %s, which has its log in %q\n", id, log.Machine, log.Folder)
+			if seat > len(group.Wanted) || group.Wanted[seat-1].Machine != log.Machine {
+				misplaced = append(misplaced, id+" on "+log.Machine)
 			}
 		}
 		switch {
@@ -75,41 +74,22 @@ func reseatMoved(ctx context.Context, own *adminapi.Client, state catalog.State,
 	return nil
 }
 
-// A movedLog is the idle log of a member that the catalog has forgotten.
-type movedLog struct {
-	adminapi.IdleLog
-	machine string
-}
-
 // findMoved returns the idle log of each seat's latest member, if that is later than the file's.
-func findMoved(ctx context.Context, client *adminapi.Client, supervisors map[string]adminapi.Supervisor, group *topology.Shard) (moved []movedLog, _ error) {
-	listed, latest := latestBySeat(group), map[int]movedLog{}
-	for name, s := range supervisors {
-		logs, err := client.IdleLogs(ctx, s, group.Name)
-		if err != nil {
-			return nil, fmt.Errorf("%s does not say whether it has a log of %s: %w", name, group.Name, err)
-		}
-		for _, log := range logs {
-			if seat := roster.Seat(log.Member); log.Member > max(listed[seat], latest[seat].Member) {
-				latest[seat] = movedLog{log, name}
-			}
-		}
-	}
-	for _, seat := range slices.Sorted(maps.Keys(latest)) {
-		moved = append(moved, latest[seat])
-	}
-	return moved, nil
+func findMoved(ctx context.Context, client *adminapi.Client, supervisors map[string]adminapi.Supervisor, group *topology.Shard) ([]adminapi.IdleLog, error) {
+	listed := latestBySeat(group)
+	logs, err := client.LatestIdleLogs(ctx, supervisors, group.Name)
+	return slices.DeleteFunc(logs, func(log adminapi.IdleLog) bool { return log.Member <= listed[roster.Seat(log.Member)] }), err
 }
 
 // reseat lists members again, and waits until they have started. One that had such a seat stays beside its successor unless it has no log,
 // since a later member may never have caught up.
-func reseat(ctx context.Context, client *adminapi.Client, group *topology.Shard, moved []movedLog) error {
+func reseat(ctx context.Context, client *adminapi.Client, group *topology.Shard, moved []adminapi.IdleLog) error {
 	to := catalog.Reseating{Group: group.Name}
 	loadedLogs(ctx, client, group)
 	statuses, revision := survey(ctx, client, group), client.Catalog().Latest(ctx).State.Revision
 	for _, log := range moved {
 		// A machine that never took a file without the member would run its log as if nothing had happened.
-		if err := client.AwaitRevision(ctx, client.Cluster.Machine(log.machine), revision); err != nil {
+		if err := client.AwaitRevision(ctx, client.Cluster.Machine(log.Machine), revision); err != nil {
 			return err
 		}
 		to.Members = append(to.Members, log.Member)

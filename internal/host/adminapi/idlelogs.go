@@ -2,14 +2,20 @@ package adminapi
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // An IdleLog is a replica's log that a machine has, and does not run.
 type IdleLog struct {
-	Folder string `json:"folder"`
-	Member uint64 `json:"member"`
+	Folder  string `json:"folder"`
+	Member  uint64 `json:"member"`
+	Machine string `json:"-"` // LatestIdleLogs sets it
 }
 
 // IdleLogs asks a supervisor for those of a group. One of the last release cannot tell of any.
@@ -20,4 +26,24 @@ func (c *Client) IdleLogs(ctx context.Context, s Supervisor, group string) (logs
 		return nil, nil
 	}
 	return logs, err
+}
+
+// LatestIdleLogs returns that of the latest member in each of a group's seats, in the order of those.
+func (c *Client) LatestIdleLogs(ctx context.Context, supervisors map[string]Supervisor, group string) (found []IdleLog, _ error) {
+	latest := map[int]IdleLog{}
+	for name, s := range supervisors {
+		logs, err := c.IdleLogs(ctx, s, group)
+		if err != nil {
+			return nil, fmt.Errorf("%s does not say whether it has a log of %s: %w", name, group, err)
+		}
+		for _, log := range logs {
+			if log.Machine = name; log.Member > latest[roster.Seat(log.Member)].Member {
+				latest[roster.Seat(log.Member)] = log
+			}
+		}
+	}
+	for _, seat := range slices.Sorted(maps.Keys(latest)) {
+		found = append(found, latest[seat])
+	}
+	return found, nil
 }

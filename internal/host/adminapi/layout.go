@@ -84,6 +84,12 @@ func (c *Client) Owns(ctx context.Context, shard *topology.Shard, keys shardapi.
 	return err == nil && (access.Owned == nil || access.Owned.Includes(keys)), err
 }
 
+// OwnsJust reports whether a shard has given up all keys but some.
+func (c *Client) OwnsJust(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) (bool, error) {
+	access, err := c.leadersAccess(ctx, shard)
+	return err == nil && access.Owned != nil && access.Owned.Includes(keys) && keys.Includes(*access.Owned), err
+}
+
 // Serves reports whether a shard owns some keys and has no fence, so that no split can have opened another shard for them.
 func (c *Client) Serves(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) bool {
 	_, s, err := c.AwaitLeader(ctx, shard, func(s *replica.Status) bool { return s.Role == replica.RoleLeader && s.Healthy })
