@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.
@@ -26,6 +27,11 @@ func (p *process) addOverrideRoutes() {
 		for c.stripe == nil && c.log.Gap().After == 0 && !c.saver.replayed() { // or it would be sure of too little
 			if !pause.For(r.Context(), tickEvery) || c.ctx.Err() != nil {
 				return errors.New("this replica has not loaded its data: try again")
+			}
+		}
+		if n, err := strconv.ParseUint(r.FormValue("version"), 10, 64); err == nil { // a command of the last release sends none
+			if err := c.versions.require(min(version.Number(n), version.Newest)); err != nil {
+				return err
 			}
 		}
 		force(w, r)

@@ -32,3 +32,9 @@ A put that comes before any search is given the expired part's number in place o
 A keep-alive now fails until every holder has answered. Passing over one that is really down is wrong too, since its part may expire the moment it is back.
 The cost is that older leases expire if a shard stays down for their TTL from the moment of the restore. To keep it to that, the home's leader now searches for every lease at once, without waiting for a client.
 `TestAKeepAliveIsNotConfirmedWhileAShardMayHaveAnUnlistedPart` shows it. The first way remains.
+
+**Proof that no bounded memory mends the first way without harm.** Let a home have N leases when its survivor stops. Any subset of them is then used in a holder, and expires there.
+The survivor is the same for all 2^N subsets, so a holder with fewer than N bits is the same for two of them. Some lease is in one and not in the other. Its keep-alive must fail in the one, and is promised to succeed in the other.
+Nor may a holder drop a record once the home has seen the lease end, since an older survivor or a backup brings the lease back.
+
+So a bounded holder errs one way or the other. To fail every older lease's keep-alive once the memory has overflowed would give no wrong answer. But it would end leases that never had a key elsewhere, and delete their keys, whenever a busy cluster's default shard is restored alone from an old backup. That was not built.

@@ -18,6 +18,9 @@ By reading, it still cannot open if its copy takes more steps of 2 MiB than ther
 
 **Still open.** An old stripe that loses most disks in that moment may lack the last changes, and its ordering group no longer takes it back.
 
+**Tried, and failed.** A prototype took such a stripe back at its new epoch, and had it retire at the switch. The marked test then passed. But a range delete that it had missed was undone in that stripe alone, and an acknowledged write that it held was dropped.
+Both need the directives that a ledger keeps for a recovery, and the switch discards those. Keeping whole ledgers until every new stripe has opened would mend that, with new snapshot records. It was not built.
+
 **Test.** `TestANewStripeThatIsLostAtTheSwitchCopiesFromTheOldOnes`. `TestAnOldStripeThatIsRecoveredAfterTheSwitchReachesIt` is marked, for what is left.
 
 **Cost.** Nothing outside a recovery.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -105,7 +106,7 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 
-	if err := force(ctx, client, shard.Replicas[best], statuses[best].Gap, epoch); err != nil {
+	if err := force(ctx, client, shard.Replicas[best], statuses[best], epoch); err != nil {
 		return err
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
@@ -118,11 +119,15 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 }
 
 // force makes a replica's log the shard's. One that has a gap refuses until it has dropped what follows that, and read its log again.
-func force(ctx context.Context, client *adminapi.Client, chosen *topology.Replica, hasGap bool, epoch uint64) error {
+func force(ctx context.Context, client *adminapi.Client, chosen *topology.Replica, status *replica.Status, epoch uint64) error {
 	const reopensWithin = time.Minute
+	inForce := status.ClusterVersion
+	if inForce < version.Newest { // it may have missed `finalize`
+		_, inForce = latestOfAll(ctx, client)
+	}
 	for began := time.Now(); ; time.Sleep(pollEvery) {
-		err := client.Post(ctx, chosen.AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil)
-		if err == nil || !hasGap || time.Since(began) > reopensWithin || ctx.Err() != nil {
+		err := client.Post(ctx, chosen.AdminAddress, fmt.Sprintf("/force?epoch=%d&version=%d", epoch, inForce), nil, nil)
+		if err == nil || !status.Gap || time.Since(began) > reopensWithin || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -134,14 +139,8 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 		return fmt.Errorf("%w: the only replica of %s holds no data: to restart the shard with no keys, repeat with --accept-data-loss", errUnconfirmed, shard.Name)
 	}
 	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
-	inForce := version.First
-	for _, other := range client.Cluster.Shards {
-		for _, s := range survey(ctx, client, other) {
-			if s != nil {
-				epoch, inForce = max(epoch, s.Epoch+1), max(inForce, s.ClusterVersion)
-			}
-		}
-	}
+	latest, inForce := latestOfAll(ctx, client)
+	epoch = max(epoch, latest+1)
 	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/begin-empty?epoch=", epoch), nil, nil); err != nil {
 		return err
 	}
@@ -153,6 +152,22 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 		say("%s has yet to take cluster version %d, so run `keyspace finalize`: %v", shard.Name, inForce, err)
 	}
 	return nil
+}
+
+// latestOfAll returns the highest epoch and cluster version of any replica in the cluster that answers.
+func latestOfAll(ctx context.Context, client *adminapi.Client) (epoch uint64, inForce version.Number) {
+	var asking sync.WaitGroup
+	groups := make([][]*replica.Status, len(client.Cluster.Shards))
+	for i, group := range client.Cluster.Shards {
+		asking.Go(func() { groups[i] = survey(ctx, client, group) })
+	}
+	asking.Wait()
+	for _, s := range slices.Concat(groups...) {
+		if s != nil {
+			epoch, inForce = max(epoch, s.Epoch), max(inForce, s.ClusterVersion)
+		}
+	}
+	return epoch, max(inForce, version.First)
 }
 
 func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
