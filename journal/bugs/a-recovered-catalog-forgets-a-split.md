@@ -14,6 +14,6 @@ A machine could set an abandoned log aside by itself, but that has writes which 
 
 **Left,** by reading. The old shard must have given up just that prefix, and a log of the new one must be left. So two forgotten splits of one shard still need a restore.
 
-**Tests.** `TestASplitThatTheCatalogForgotIsRecalled`, `TestANewShardRunsNoLogOfASplitThatARecoveryUndid`.
+**Tests.** `TestASplitThatTheCatalogForgotIsRecalled`, `TestANewShardRunsNoLogOfASplitThatARecoveryUndid`. Both failed without the fix.
 
 **Cost.** A new split asks each supervisor twice more. No time was measured.

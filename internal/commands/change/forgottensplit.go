@@ -35,8 +35,8 @@ func RecallSplit(ctx context.Context, client *adminapi.Client, n topology.NewSha
 	}
 	from := s.cluster.Shard(shard.From.Name)
 	switch whole, err := s.client.Owns(ctx, from, s.cluster.Ownership(from)); {
-	case len(logs) == 0 && (whole || err != nil): // the split reports a shard that is down
-		return false, nil
+	case len(logs) == 0 && (whole || err != nil):
+		return false, nil //nolint:nilerr // Split reports a shard that is down
 	case err != nil:
 		return false, err
 	case whole:
