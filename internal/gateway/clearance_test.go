@@ -60,7 +60,7 @@ func (b *rulebook) unanswered(context.Context, string) bool { return b.down.Load
 func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
 		Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
-		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Log: r.options.Log,
+		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
 	return func() bool {
 		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")

@@ -72,9 +72,13 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	gauge("keyspace_gateway_connections_limit", "The most that the memory and the limit on open files allow.", nil, func() float64 { return float64(g.front.MostConnections) })
 	gauge("keyspace_gateway_watches", "Watches under way.", nil, func() float64 { return float64(h.watches.open.Load()) })
 	gauge("keyspace_gateway_room_used_ratio", "The part of the memory for requests that they have claimed.", nil, h.room.Full)
-	gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", "When the serving certificate ends, or the front proxy's if that is sooner.", nil, func() float64 {
+	gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", "When the first ends of the serving certificate, the front proxy's and that for the store.", nil, func() float64 {
 		c := g.credentials.Load()
-		return float64(min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix()))
+		first := min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix())
+		if direct := g.options.Direct; direct != nil && direct.Trust != nil {
+			first = min(first, direct.Trust.Expiry().Unix())
+		}
+		return float64(first)
 	})
 	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {

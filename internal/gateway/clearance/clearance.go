@@ -73,7 +73,9 @@ type Options struct {
 	Probe func(context.Context, *upstream.Server, schema.GroupResource) error
 	// Unanswered reports whether the store holds a resource, such as namespaces, yet neither serves nor denies the gateway's own linearizable read of it.
 	Unanswered func(ctx context.Context, resource string) bool
-	Log        *slog.Logger
+	// Refusal says why the store has lately taken no write of a resource. Those stay cleared, since only the next shows whether that has passed.
+	Refusal func(Resource) error
+	Log     *slog.Logger
 }
 
 // A Clearance is safe for concurrent use.
@@ -83,6 +85,7 @@ type Clearance struct {
 
 	inspectors []*inspector
 	admission  *admission
+	refusal    func(Resource) error
 	files      atomic.Pointer[rules]
 	verdicts   [opCount]atomic.Pointer[verdict]
 }
@@ -96,7 +99,7 @@ type verdict struct {
 
 // Start gathers evidence until ctx ends. It fails only if the files are unusable.
 func Start(ctx context.Context, o Options) (*Clearance, error) {
-	c, first := new(Clearance), o.Files.read()
+	c, first := &Clearance{refusal: o.Refusal}, o.Files.read()
 	if c.files.Store(first); first.err != nil {
 		return nil, first.err
 	}
@@ -156,7 +159,7 @@ func (c *Clearance) obstacle(op Op, files *rules) error {
 	case !c.admission.ignoresAsARule(op):
 		return errAdmitted
 	default:
-		return nil
+		return c.refusal(op.Resource())
 	}
 }
 

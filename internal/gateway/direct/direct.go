@@ -43,9 +43,10 @@ type Writer struct {
 
 // A table is where one resource is stored.
 type table struct {
-	prefix string
-	shard  *store.Shard
-	copies *copies
+	prefix  string
+	shard   *store.Shard
+	copies  *copies
+	refusal refusal
 }
 
 func (t *table) key(namespace, name string) string { return t.prefix + namespace + "/" + name }
@@ -59,7 +60,7 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 		if len(endpoints) == 0 {
 			endpoints = o.Cluster.Endpoints(nil)
 		}
-		t := &table{prefix, store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), newCopies(copyBytes)}
+		t := &table{prefix: prefix, shard: store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), copies: newCopies(copyBytes)}
 		if resource == clearance.Events { // on connections of its own, so that no write waits behind a scan
 			d.finder = finder.New(store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), prefix, apiservers)
 		}
@@ -67,8 +68,12 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	}
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
-	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Unanswered: d.unanswered, Log: log})
+	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Unanswered: d.unanswered, Refusal: d.refusal, Log: log})
 	return d, err
+}
+
+func (d *Writer) refusal(resource clearance.Resource) error {
+	return d.tables[resource].refusal.cause()
 }
 
 // unanswered is false beside an etcd that has the namespaces, since this store's silence then says nothing of the rules.

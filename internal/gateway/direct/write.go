@@ -104,6 +104,9 @@ func (w *write) swap(old store.Copy) {
 }
 
 func (w *write) settle(revision int64, err error) {
+	if w.op != clearance.GetLease {
+		w.table.refusal.learn(revision > 0, err)
+	}
 	switch {
 	case revision > 0:
 		w.reply(revision)

@@ -1,0 +1,35 @@
+package direct
+
+import (
+	"errors"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/store"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+)
+
+func TestAShardsRefusalStandsUntilAWriteIsStored(t *testing.T) {
+	router := rpc.NewServer(rpc.ServerOptions{})
+	router.Unary(pb.KV_Txn_FullMethodName, func(call *rpc.Call) { call.Fail(status.Convert(rpctypes.ErrGRPCPermissionDenied), 0) })
+	router.Unary(pb.KV_Range_FullMethodName, func(call *rpc.Call) { call.Reply(etcdwire.AppendHeader(nil, 1, 1, 9, 1)) })
+	events := &table{shard: connect(t, router)}
+	d, outcome := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}, make(chan Outcome, 1)
+	d.Write(t.Context(), Request{nil, target{clearance.CreateEvent, "shop", ""}, options{"application/json", "kubelet", true, 0}},
+		[]byte(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e"},"involvedObject":{"namespace":"shop","name":"web"}}`),
+		func(o Outcome, _ apicall.Answer) { outcome <- o })
+	if got, err := <-outcome, d.refusal(clearance.Events); got != Declined || !errors.Is(err, store.ErrDenied) {
+		t.Errorf("the outcome is %d, and the refusal %v", got, err)
+	}
+	events.refusal.learn(true, nil)
+	events.refusal.learn(false, store.ErrDenied)
+	if err := d.refusal(clearance.Events); err != nil {
+		t.Errorf("while some writes are stored, the refusal is %v", err)
+	}
+}
