@@ -46,6 +46,8 @@ func TestAMisspeltRuleIsRefusedUnlessItWasSaved(t *testing.T) {
 		"{identity: CN=ci, deny: true}":                                     true,
 		"{identity: 'ci, dashboard', deny: true}":                           true,
 		"{identity: Pat O'Neill, prefix: locks/é, deny: true}":              false,
+		"{identity: '!kube-apiserver', deny: true}":                         true,
+		"{prefix: !regex '/a.*', deny: true}":                               true,
 		"{identity: ci-*, deny: true}":                                      true,
 		"{identity: '*.example.com', deny: true}":                           true,
 		"{identity: '*.example.com'}":                                       false,
@@ -74,5 +76,25 @@ func TestATagMakesARuleLiteralAndIsKept(t *testing.T) {
 	}
 	if err != nil || c.Admission.Rules[0].Prefix != "/vault/{prod}/" || c.Admission.Rules[0].Identity != "*.example.com" {
 		t.Errorf("%v, of:\n%s", err, text)
+	}
+}
+
+func TestAnyPrefixSurvivesSavingAndPlanning(t *testing.T) {
+	for _, prefix := range []string{`!!str "\n/a"`, `!!str " /a\nb"`, `!!str "\t\n"`, `!!str "/a\n\n"`, `!!binary L/8=`} {
+		first, err := Parse([]byte("admission: {rules: [{prefix: " + prefix + ", deny: true}]}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var again *Cluster
+		text, err := first.Encode()
+		if err == nil {
+			text, err = Plan(text)
+		}
+		if err == nil {
+			again, err = Parse(text)
+		}
+		if err != nil || !again.Admission.Equal(first.Admission) {
+			t.Errorf("%s gave %v, of:\n%s", prefix, err, text)
+		}
 	}
 }

@@ -3,8 +3,10 @@ package topology
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -17,6 +19,7 @@ const literalTag = "!!str"
 // A slip is a name or prefix that would seem to match nothing which its writer meant. Those are matched byte for byte.
 type slip struct {
 	at   path
+	text string
 	what string
 }
 
@@ -25,10 +28,10 @@ func (f file) slips() (found []slip) {
 	for i, rule := range f.Admission.Rules {
 		at := path{"admission", "rules", i}
 		if why := slipInPrefix(rule.Prefix, root); why != "" {
-			found = append(found, slip{at.to("prefix"), fmt.Sprintf("%s, so the prefix %+q would match no key that you mean", why, rule.Prefix)})
+			found = append(found, slip{at.to("prefix"), rule.Prefix, fmt.Sprintf("%s, so the prefix %+q would match no key that you mean", why, rule.Prefix)})
 		}
 		if why := slipInIdentity(rule); why != "" {
-			found = append(found, slip{at.to("identity"), fmt.Sprintf("%s, so the identity %+q would match no client that you mean", why, rule.Identity)})
+			found = append(found, slip{at.to("identity"), rule.Identity, fmt.Sprintf("%s, so the identity %+q would match no client that you mean", why, rule.Identity)})
 		}
 	}
 	return found
@@ -36,11 +39,16 @@ func (f file) slips() (found []slip) {
 
 func (s *source) checkSpelling() error {
 	for _, slip := range s.slips() {
-		if _, value := s.find(slip.at); value == nil || value.Style&yaml.TaggedStyle == 0 {
+		if _, value := s.find(slip.at); !isLiteral(value) {
 			return s.errorf(slip.at, "%s. If you do mean just these characters, put %s before it", slip.what, literalTag)
 		}
 	}
 	return nil
+}
+
+// isLiteral also takes the tag with which a value that is not UTF-8 is saved.
+func isLiteral(value *yaml.Node) bool {
+	return value != nil && value.Style&yaml.TaggedStyle != 0 && (value.Tag == literalTag || value.Tag == "!!binary")
 }
 
 // encode writes a file that checkSpelling accepts.
@@ -49,15 +57,30 @@ func (f file) encode() ([]byte, error) {
 	if len(slips) == 0 { // nodes are slow to make for a large cluster
 		return encode(f)
 	}
+	// YAML's blocks of lines do not always read back, so each slip is put in afterwards, with quotes.
+	f.Admission.Rules = slices.Clone(f.Admission.Rules)
+	for i := range f.Admission.Rules {
+		rule := &f.Admission.Rules[i]
+		rule.Prefix, rule.Identity = inOneLine(rule.Prefix), inOneLine(rule.Identity)
+	}
 	s := source{root: yaml.Node{Kind: yaml.DocumentNode, Content: []*yaml.Node{{}}}}
 	if err := s.root.Content[0].Encode(f); err != nil {
 		return nil, err
 	}
 	for _, slip := range slips {
 		_, value := s.find(slip.at)
-		value.Style |= yaml.TaggedStyle
+		if value.Style = yaml.TaggedStyle | yaml.DoubleQuotedStyle; value.Tag == literalTag {
+			value.Value = slip.text
+		}
 	}
 	return encode(&s.root)
+}
+
+func inOneLine(text string) string {
+	if !utf8.ValidString(text) { // it is saved in base64
+		return text
+	}
+	return strings.ReplaceAll(text, "\n", "?")
 }
 
 // slipInPrefix takes Kubernetes' prefix without its first slash.
@@ -88,7 +111,7 @@ func slipInIdentity(rule access.Rule) string {
 func slipIn(text string) string {
 	isQuote := func(r rune) bool { return unicode.Is(unicode.Quotation_Mark, r) || r == '`' }
 	switch {
-	case strings.ContainsAny(text, `*?^$[]{}\`):
+	case strings.ContainsAny(text, `*?^$[]{}\`) || strings.HasPrefix(text, "!"):
 		return "a rule takes no patterns or variables"
 	case strings.ContainsAny(text, ",;|"):
 		return "a rule takes one value, and no list"
