@@ -259,6 +259,17 @@ func TestAnImportReadsAnApiserversPodThoughTheMainEtcdHasOldKeys(t *testing.T) {
 	succeed(t, cluster, append(importing, "--override", "/registry/secrets/="+other)...)
 }
 
+func TestAnImportRefusesNoOverridesIfAnApiserversPodTakesThemFromAVariable(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := startControlPlane(t, cluster, map[string]string{"pods/kube-system/kube-apiserver-a": "--etcd-servers-overrides=$(OVERRIDES)"})
+	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	refuse(t, cluster, "from a variable", importing...)
+	other := cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/secrets/shop/a", "x"))(t)
+	succeed(t, cluster, append(importing, "--override", "/registry/secrets/="+other)...)
+}
+
 func TestAnImportRefusesKubeadmsControlPlaneWithoutItsPods(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)

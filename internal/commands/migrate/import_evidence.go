@@ -58,6 +58,10 @@ func (m *importer) checkApiserversPods(ctx context.Context) error {
 			items = append(items, strings.Split(string(flag[1]), ",")...)
 		}
 		for _, item := range items {
+			if strings.HasPrefix(item, "$") && len(m.etcds.byPrefix) == 0 {
+				return fmt.Errorf("the pod %s takes its --etcd-servers-overrides from a variable, so an etcd may be left behind: "+
+					"copy the value to this command, or take the flag out of the pod if it is empty", pod.Key)
+			}
 			if left, err := m.isLeftOut(ctx, item); err != nil {
 				return err
 			} else if left {
