@@ -17,10 +17,17 @@ import (
 
 func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	t.Parallel()
-	client := foundOneShard(t).denyBehindFirstRouter()
-	for woke := time.Now(); time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
-		check(t, checkHidden(t, client))
+	f := foundOneShard(t)
+	router, _, _ := f.firstRouter()
+	client := f.denyBehindFirstRouter()
+	expectHiddenFor := func(span time.Duration) {
+		for woke := time.Now(); time.Since(woke) < span; time.Sleep(100 * time.Millisecond) {
+			check(t, checkHidden(t, client))
+		}
 	}
+	expectHiddenFor(8 * time.Second)
+	f.hosts[router.Machine.Name].Signal(syscall.SIGCONT)
+	expectHiddenFor(5 * time.Second)
 }
 
 func TestARemovedMachineOfTheLastReleaseThatReachesNoOther(t *testing.T) {

@@ -510,6 +510,30 @@ func TestAKeepAliveFailsIfItMissesAPartWhoseRecordARecoveryHasLost(t *testing.T)
 	}
 }
 
+// The home cannot know that the lease has no part in the shard that is down, so it may leave the renewal unconfirmed.
+func TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere(t *testing.T) {
+	const id = 7
+	c := startChosenLeases(t, "shards: [{name: pods, replicas: 1}, default]")
+	check(t, c.grant(patient(t), id))
+	c.putKey("/in/default", id)
+	c.leaveBehind("default")
+	c.Kill("pods-1")
+	c.recoverFromBehind("default")
+	put(t, c.client, "served", "again")
+	c.WaitFor("the lease to age", func(adminapi.Status) bool { return c.part("default", id).Left < time.Hour-3*time.Second })
+	aged := c.part("default", id).Left
+	c.WaitFor("a keep-alive to renew the lease", func(adminapi.Status) bool {
+		_, _ = c.client.KeepAliveOnce(briefly(t), id)
+		return c.part("default", id).Left > aged
+	})
+	c.Restart("pods-1")
+	c.WaitFor("a keep-alive to be confirmed", func(adminapi.Status) bool {
+		_, err := c.client.KeepAliveOnce(patient(t), id)
+		return err == nil
+	})
+	c.expectListed(id, 1)
+}
+
 func TestALeaseThatStripesGiveBackIsNotEndedByAnEarlierGrantsPart(t *testing.T) {
 	const seen, missed = 7, 8 // the survivor has the first grant of one, and neither grant of the other
 	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: default, stripes: 2}]")
