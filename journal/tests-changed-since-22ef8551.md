@@ -1,0 +1,36 @@
+# Did a test or promise become weaker after 22ef8551?
+
+A reader who wrote none of the changes read those to every test file that had lost lines by 14db416a.
+
+## Strictness that was lost
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere` | 0d5f92b6 has it wait for the search before its fault | **Weaker.** Without the wait, its keep-alive timed out in 3 runs of 5. The old assertion conflicts with [a fix](bugs/a-lease-outlives-an-unlisted-part.md), so it is not back. `TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere` checks less: the home renews the lease, and confirms once the shard returns |
+| `TestOneCallersResetsFailNobodyElse` | 3d59f877 cancels puts in place of gets | **Not restored.** With gets back, the renewal got 504 in 1 run of 5. With six copies on three cores and the race detector, gets failed 2 of 25, and today's two cases 3 and 5. The cause is not known. A guess: a late probe makes the apiserver count as silent |
+| `TestARemovedMachineThatReachesNoOtherServesNoDeniedKey` | Its supervisor no longer woke | It now wakes after the rest. Passed 3 of 3 |
+| `TestARevokeThatMissesAShardTimesOutAndCanBeRepeated`, `TestEventShardDown` | A Revoke is whole or refused | As strict from `finalize` on. No marked test shows the partial Revoke before that |
+| `TestASecondFailoverDoesNotWaitForAGapToFill` | It finalizes first, and asserts | Stricter from `finalize` on. Without that, 6 seeds of 6 fail, and no marked test shows it |
+| `TestACostlyClientStopsNobodyElse` | A marker that could not fail is gone | No assertion is lost, but an open bug has no test |
+| `TestPromise` | It plays up to 15 times if the host steals time | Same load and limits, and the choice ignores the p99. But a slow run can now be dropped |
+
+## As strict, or stricter
+
+All the others, by reading alone. No passing assertion became an expected failure.
+
+- `TestRecoverRunsNoWriteThatAReadHasSettled` still passes without showing its bug if the delete reached no log.
+- The feed's test rests its writers only to count, with the same bound.
+- The simulation checks range deletes only for `key-`, which is all that they cover. It excuses `ErrBehind` only for a disk that has lost data.
+- The drill's actors wait a minute longer only in their own unit tests.
+
+## Promises
+
+`docs/guarantees.md` lost the exception for Revokes. These are weaker:
+
+1. A Revoke across shards can delay reads of other keys, and fail them while its decider is down.
+2. An old disk that is vouched for, or resumed with its machine's memory, is safe only if a peer that ran later answers. The old sentence covered only a reboot, and had no such condition.
+3. In `docs/etcd-api.md`, a keep-alive after a restore no longer passes over a shard that is down.
+4. There too, a Revoke is refused while a part's shard is down, or if its client's ping takes over 2.5 s.
+5. There too, a router may hold four responses beyond its 512 MiB for lists, where it held one.
+
+Every test in `conformance/promises.md` exists. CI runs all but `TestGatewaysRecord`, which is the only test of one of the gateway's rows.
