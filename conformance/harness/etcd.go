@@ -2,7 +2,6 @@ package harness
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,8 +11,6 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/internal/host"
 )
@@ -78,9 +75,8 @@ func (c *Cluster) runEtcd(endpoint string, argv []string) {
 	etcds.Store(endpoint, runningEtcd{c, c.Spawn(argv...)})
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
-	if _, err := c.Dial(nil, endpoint).Get(ctx, "health"); !errors.Is(err, rpctypes.ErrUserEmpty) { // which one with Auth answers once it is ready
-		c.must(err)
-	}
+	_, err := c.Dial(nil, endpoint).Get(ctx, "health")
+	c.must(err)
 }
 
 // StopEtcd ends the etcd at an endpoint of StartEtcd with a signal. It returns what starts that etcd again, with its data.

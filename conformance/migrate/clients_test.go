@@ -16,6 +16,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
@@ -49,7 +50,6 @@ func TestAClientThatStaysOnEtcdHearsOfNoChange(t *testing.T) {
 	endpoint := cluster.StartEtcd(0)
 	old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 	leased(t, old, 1, 600, secret)
-	must(old.UserAdd(t.Context(), "theirs", "x"))(t) // so that no lockout hides what etcd answers until it has stopped
 	renewals := must(pb.NewLeaseClient(old.ActiveConnection()).LeaseKeepAlive(t.Context()))(t)
 	renews := func() bool {
 		_ = renewals.Send(&pb.LeaseKeepAliveRequest{ID: 1}) // Recv has the error
@@ -83,7 +83,6 @@ func TestAWriteThatEtcdTakesBeforeItStopsCallsTheImportOff(t *testing.T) {
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
 	output, err := command{args: []string{"import", "--from", endpoint, "--cut-over"}, atStop: func() {
-		disableAuth(t, endpoint)
 		must(old.AlarmDisarm(t.Context(), &clientv3.AlarmMember{}))(t)
 		must(old.Put(t.Context(), "/a", "x"))(t)
 	}}.run(t, cluster)
@@ -118,4 +117,22 @@ func TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop(t *testing.T) {
 		!strings.Contains(output, "name each member's own endpoint") || strings.Contains(output, "Fencing") {
 		t.Errorf("got %v\n%s", err, output)
 	}
+}
+
+func TestAnEtcdThatIsStartedAgainAfterAnImportServesNoOldKey(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	old := cluster.Dial(nil, endpoint)
+	must(old.Put(t.Context(), "/a", "old"))(t)
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over") // after which the test starts etcd again
+	must(cluster.Client("").Put(t.Context(), "/a", "new"))(t)
+	if single(old).writable(t) {
+		t.Error("both stores take writes")
+	}
+	var stale error
+	if got, err := old.Get(t.Context(), "/a"); err == nil {
+		stale = fmt.Errorf("it served %v", got.Kvs)
+	}
+	knownbug.Shows(t, "an etcd that is started again after an import serves old keys", stale)
 }

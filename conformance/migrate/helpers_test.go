@@ -157,7 +157,7 @@ func (s store) churn(t *testing.T, writers int, stops bool) *churn {
 }
 
 func isFenced(err error) bool {
-	return errors.Is(err, rpctypes.ErrUserEmpty) || err != nil && (strings.Contains(err.Error(), "corrupt cluster") || strings.Contains(err.Error(), "moved out"))
+	return err != nil && (strings.Contains(err.Error(), "corrupt cluster") || strings.Contains(err.Error(), "moved out"))
 }
 
 func (c *churn) record(t *testing.T, key, value string, err error) {
@@ -220,7 +220,7 @@ func (c command) follow(t *testing.T, cmd *exec.Cmd) (output string, err error) 
 			c.atStop()
 		case signaling == nil || c.signal == syscall.SIGKILL || signaling.Stop(): // who calls a cutover off leaves etcd running
 			for _, endpoint := range slices.Compact(slices.Sorted(slices.Values(endpointInArgs.FindAllString(cmd.String(), -1)))) {
-				restarts = append(restarts, stopEtcd(t, endpoint))
+				restarts = append(restarts, stopEtcd(endpoint))
 			}
 		}
 	}

@@ -11,9 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -50,13 +48,9 @@ func slowRelay(t *testing.T, cluster *harness.Cluster, endpoint string, each tim
 	conn := cluster.Dial(nil, endpoint).ActiveConnection()
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(in)
-		ctx := in.Context()
-		for _, token := range metadata.ValueFromIncomingContext(ctx, rpctypes.TokenFieldNameGRPC) {
-			ctx = metadata.AppendToOutgoingContext(ctx, rpctypes.TokenFieldNameGRPC, token)
-		}
 		c := etcdCall{method, new(emptypb.Empty), conn}
 		if c.is("Watch") || c.is("LeaseKeepAlive") {
-			out, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
+			out, err := conn.NewStream(in.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 			if err != nil {
 				return err
 			}
@@ -66,7 +60,7 @@ func slowRelay(t *testing.T, cluster *harness.Cluster, endpoint string, each tim
 		if err := in.RecvMsg(c.request); err != nil {
 			return err
 		}
-		reply, err := answer(ctx, c)
+		reply, err := answer(in.Context(), c)
 		if err != nil {
 			return err
 		}
@@ -83,13 +77,12 @@ func slowRelay(t *testing.T, cluster *harness.Cluster, endpoint string, each tim
 // relays has for each one's endpoint a function that stops it, and returns the endpoint behind it.
 var relays sync.Map
 
-// stopEtcd kills the etcd at an endpoint, and stops any relays before it for good. restart also turns its Auth off.
-func stopEtcd(t *testing.T, endpoint string) (restart func()) {
+// stopEtcd kills the etcd at an endpoint, and stops any relays before it for good.
+func stopEtcd(endpoint string) (restart func()) {
 	if stop, isRelay := relays.Load(endpoint); isRelay {
-		return stopEtcd(t, stop.(func() string)())
+		return stopEtcd(stop.(func() string)())
 	}
-	start := harness.StopEtcd(endpoint, syscall.SIGKILL)
-	return func() { start(); disableAuth(t, endpoint) }
+	return harness.StopEtcd(endpoint, syscall.SIGKILL)
 }
 
 func pass(receive, send func(any) error) (err error) {

@@ -17,7 +17,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -71,9 +70,8 @@ func (c Etcds) encryption() (some, notAll bool) {
 // An etcd is one etcd cluster.
 type etcd struct {
 	*clientv3.Client
-	token *token // which its members share
-	id    uint64
-	mark  int64 // in an export, the revision at which this run wrote exportMark
+	id   uint64
+	mark int64 // in an export, the revision at which this run wrote exportMark
 
 	members         []*etcd // one for each endpoint
 	grants, revokes unanswered
@@ -112,21 +110,13 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 			return known, nil
 		}
 	}
-	e, err := dial(endpoints, config, new(token))
+	e, err := dial(endpoints, config)
 	if err != nil {
 		return nil, err
 	}
 	limited, cancel := context.WithTimeout(ctx, connectLimit)
 	defer cancel()
 	reply, err := e.Get(limited, exportMark)
-	if isDenial(err) { // perhaps by an earlier run's lockout
-		err = e.insist(limited, func(ctx context.Context) (err error) {
-			if _, err = e.signIn(ctx); err == nil {
-				reply, err = e.Get(ctx, exportMark)
-			}
-			return err
-		})
-	}
 	if err != nil {
 		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", cmp.Or(e.whyUnreachable(ctx), err))), e.Close())
 	}
@@ -136,16 +126,15 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 	return e, nil
 }
 
-func dial(endpoints []string, config *tls.Config, token *token) (*etcd, error) {
+func dial(endpoints []string, config *tls.Config) (*etcd, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: config, Logger: zap.NewNop(), MaxCallSendMsgSize: 16 << 20,
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 20 * time.Second,
-		DialOptions: []grpc.DialOption{grpc.WithPerRPCCredentials(token)},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("etcd %q: %w", endpoints, err)
 	}
-	return &etcd{Client: client, token: token}, nil
+	return &etcd{Client: client}, nil
 }
 
 // whyUnreachable returns the connection's own error, if it has one. clientv3 waits through those, and reports only its deadline.
@@ -171,7 +160,7 @@ func (s *etcdSide) close() {
 func (s *etcdSide) dialMembers(config *tls.Config) error {
 	for _, e := range s.all {
 		for _, endpoint := range e.Endpoints() {
-			member, err := dial([]string{endpoint}, config, e.token)
+			member, err := dial([]string{endpoint}, config)
 			if err != nil {
 				return err
 			}

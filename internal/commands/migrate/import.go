@@ -168,7 +168,7 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey
 		fmt.Fprintln(o.Progress, "The import is complete. Point the clients at the target now.")
 		return nil
 	}
-	fmt.Fprintln(o.Progress, "The import is complete. Stop etcd, and keep it stopped.")
+	fmt.Fprintln(o.Progress, "The import is complete. Stop etcd, which gives old answers to any client that still reaches it.")
 	return nil
 }
 
@@ -176,7 +176,7 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey
 func (m *importer) checkUnchanged(ctx context.Context, cutover handover) (handover, error) {
 	const advice = "so the cluster may lack its writes. To import it, start again with a new cluster"
 	for _, e := range m.etcds.all {
-		switch alarms, err := e.alarms(ctx, m.raised); {
+		switch alarms, err := m.alarms(ctx, e); {
 		case err != nil:
 			return cutover, err
 		case len(alarms) == 0:

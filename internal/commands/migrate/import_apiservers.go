@@ -1,21 +1,16 @@
 package migrate
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
-
-	discovery "k8s.io/api/discovery/v1"
-	"k8s.io/apimachinery/pkg/runtime"
 )
 
 // kube-apiserver 1.34 has a health check for each list of servers in its --etcd-servers-overrides, and by default
@@ -59,25 +54,6 @@ func countDistinct(lists [][]string) int {
 		seen[strings.Join(slices.Sorted(slices.Values(servers)), ";")] = true
 	}
 	return len(seen)
-}
-
-// addressesIn returns those of a stored EndpointSlice, or none if it is not plain protobuf.
-func addressesIn(stored []byte) (addresses []string) {
-	var envelope runtime.Unknown
-	var slice discovery.EndpointSlice
-	if body, plain := bytes.CutPrefix(stored, []byte("k8s\x00")); !plain || envelope.Unmarshal(body) != nil || slice.Unmarshal(envelope.Raw) != nil {
-		return nil
-	}
-	for _, endpoint := range slice.Endpoints {
-		for _, address := range endpoint.Addresses {
-			for _, port := range slice.Ports {
-				if port.Port != nil {
-					addresses = append(addresses, net.JoinHostPort(address, fmt.Sprint(*port.Port)))
-				}
-			}
-		}
-	}
-	return addresses
 }
 
 // healthChecks returns what an apiserver tells a stranger, which may be nothing.

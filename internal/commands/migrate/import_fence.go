@@ -16,71 +16,39 @@ import (
 // run that raised it, so a request to lift it that etcd runs late cannot lift the fence of a later run.
 
 const (
-	// A request about alarms or Auth that a member has not answered in this time goes to the next.
+	// A request about alarms that a member has not answered in this time goes to the next.
 	memberLimit = 2 * time.Second
 	askAgain    = 100 * time.Millisecond
-	// After so many refusals by Auth, it is no passing change that causes them.
-	maxAuthChanges = 3
 )
 
 func (e *etcd) alarm(ctx context.Context, action pb.AlarmRequest_AlarmAction, id uint64) (*pb.AlarmResponse, error) {
 	return pb.NewMaintenanceClient(e.ActiveConnection()).Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: id, Alarm: pb.AlarmType_CORRUPT})
 }
 
-// insist makes requests that do no harm if they run twice or late.
-func (e *etcd) insist(ctx context.Context, do func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	for limit, changes := memberLimit, 0; ; limit += limit / 4 {
-		attempt, cancel := context.WithTimeout(ctx, limit)
-		err := do(attempt)
-		cancel()
-		again := status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
-		if authChanged(err) {
-			again, changes = changes < maxAuthChanges, changes+1
-		}
-		if !again || !pause.For(ctx, askAgain) {
-			return e.named(err)
-		}
-	}
-}
-
-// alarms returns the IDs of the chosen alarms that are up.
-func (e *etcd) alarms(ctx context.Context, chosen func(id uint64) bool) (ids []uint64, err error) {
-	err = e.insist(ctx, func(ctx context.Context) error {
-		if _, err := e.signIn(ctx); err != nil {
-			return err
-		}
-		reply, err := e.alarm(ctx, pb.AlarmRequest_GET, 0)
-		for _, alarm := range reply.GetAlarms() {
-			if chosen(alarm.MemberID) {
-				ids = append(ids, alarm.MemberID)
+// insist makes a request about alarms that does no harm if it runs twice or late.
+func (e *etcd) insist(ctx context.Context, action pb.AlarmRequest_AlarmAction, id uint64) (*pb.AlarmResponse, error) {
+	return call(ctx, e, func(ctx context.Context) (*pb.AlarmResponse, error) {
+		for limit := memberLimit; ; limit += limit / 4 {
+			attempt, cancel := context.WithTimeout(ctx, limit)
+			reply, err := e.alarm(attempt, action, id)
+			cancel()
+			if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || !pause.For(ctx, askAgain) {
+				return reply, err
 			}
 		}
-		return err
 	})
+}
+
+// alarms returns the IDs of the alarms that this run and earlier ones have raised.
+func (m *importer) alarms(ctx context.Context, e *etcd) (ids []uint64, err error) {
+	reply, err := e.insist(ctx, pb.AlarmRequest_GET, 0)
+	for _, alarm := range reply.GetAlarms() {
+		if alarm.MemberID-m.cluster.EtcdID() <= m.run {
+			ids = append(ids, alarm.MemberID)
+		}
+	}
 	return ids, err
 }
-
-// lift ends the chosen fences, and the lockout behind them.
-func (e *etcd) lift(ctx context.Context, chosen func(id uint64) bool) error {
-	ids, err := e.alarms(ctx, chosen)
-	if err != nil || len(ids) == 0 {
-		return err
-	}
-	if err := e.letIn(ctx); err != nil {
-		return err
-	}
-	return each(ctx, ids, func(ctx context.Context, id uint64) error {
-		return e.insist(ctx, func(ctx context.Context) error {
-			_, err := e.alarm(ctx, pb.AlarmRequest_DEACTIVATE, id)
-			return err
-		})
-	})
-}
-
-// raised reports whether an alarm is of this run or an earlier one.
-func (m *importer) raised(id uint64) bool { return id-m.cluster.EtcdID() <= m.run }
 
 func (m *importer) fence(ctx context.Context) (err error) {
 	alarm := m.cluster.EtcdID() + m.run
@@ -99,7 +67,16 @@ func (m *importer) fence(ctx context.Context) (err error) {
 }
 
 func (m *importer) unfence(ctx context.Context) error {
-	err := all(m.etcds.all, func(e *etcd) error { return e.lift(ctx, m.raised) })
+	err := all(m.etcds.all, func(e *etcd) error {
+		ids, err := m.alarms(ctx, e)
+		if err != nil {
+			return err
+		}
+		return each(ctx, ids, func(ctx context.Context, id uint64) error {
+			_, err := e.insist(ctx, pb.AlarmRequest_DEACTIVATE, id)
+			return err
+		})
+	})
 	if err == nil && m.standBy != nil && !m.inDoubt {
 		m.standBy.dismiss()
 	}

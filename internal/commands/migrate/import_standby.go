@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -68,7 +70,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 	ctx, cancel := context.WithTimeout(ctx, longestStandBy)
 	defer cancel()
 	return all(config.lists(), func(endpoints []string) error {
-		e, err := dial(endpoints, config.TLS, new(token))
+		e, err := dial(endpoints, config.TLS)
 		if err != nil {
 			return err
 		}
@@ -79,7 +81,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 			_ = all(config.urls(endpoints), func(member string) error { return awaitMember(ctx, config, member) })
 		}()
 		for more := true; more; more = pause.For(lifting, liftEvery) {
-			_ = e.lift(lifting, func(id uint64) bool { return id == alarm }) // it is tried again in any case
+			_, _ = e.insist(lifting, pb.AlarmRequest_DEACTIVATE, alarm) // it is sent again in any case
 		}
 		return ctx.Err()
 	})
@@ -87,7 +89,7 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 
 // awaitMember returns once a member can hold no old request: for lateFor it has been either in touch with its leader, or not running.
 func awaitMember(ctx context.Context, config Etcds, member string) error {
-	e, err := dial([]string{member}, config.TLS, new(token))
+	e, err := dial([]string{member}, config.TLS)
 	if err != nil {
 		return err
 	}
@@ -99,7 +101,7 @@ func awaitMember(ctx context.Context, config Etcds, member string) error {
 		ctx, cancel := context.WithTimeout(ctx, memberLimit)
 		defer cancel()
 		_, err := e.Get(ctx, exportMark)
-		return err == nil || isDenial(err) // Auth is asked after the leader
+		return err == nil
 	}
 	for since := time.Now(); time.Since(since) < lateFor && pause.For(ctx, liftEvery); {
 		if !settled() {

@@ -60,9 +60,6 @@ func (m *importer) awaitStop(ctx context.Context, cutover handover) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	watches := m.watchMembers(ctx, cutover, fail)
-	if err := m.lockOut(ctx); err != nil {
-		return errors.Join(context.Cause(ctx), err)
-	}
 	if _, err := fmt.Fprintf(m.options.Progress, "Stop every member of etcd now, within %v. The cluster opens once they have all stopped.\n", timeToMove); err != nil {
 		return err
 	}
@@ -89,12 +86,8 @@ func (m *importer) watchMembers(ctx context.Context, cutover handover, fail func
 			if err == nil {
 				err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
 			}
-			var created *pb.WatchResponse
 			if err == nil {
-				created, err = stream.Recv()
-			}
-			if created.GetCanceled() { // by the lockout, so it would show no write after that
-				continue
+				_, err = stream.Recv()
 			}
 			watches.Go(func() {
 				for err == nil {

@@ -36,7 +36,7 @@ func TestAPageThatIsTooLargeIsAskedForAgain(t *testing.T) {
 	pb.RegisterKVServer(server, lopsided{})
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	e, err := dial([]string{listener.Addr().String()}, nil, new(token))
+	e, err := dial([]string{listener.Addr().String()}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
