@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -456,7 +455,7 @@ func (w *Writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 		}
 		reply = shardapi.Reply{Code: shardapi.Unknown}
 	} else if reply.Code == shardapi.OverBudget {
-		reply = shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: quota.NoSpaceHint()}
+		reply = shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: time.Second} // a fixed hint, since this package draws no dice
 	}
 	w.forget(write)
 	if write == w.opening {
