@@ -19,3 +19,10 @@ By itself the tester's case passed in three runs, though a quiet put took up to 
 
 **The second fix** counts only the directives that a stripe has not followed, and bounds them at 2,048. On three cores, in two runs each, the slowest quiet put fell from 1.5 and 2.2 s to 0.14 and 0.22 s, and none failed.
 `TestADirectiveThatAStripeHasFollowedIsNoLongerQueued` covers the count. **It cost** the flood about two thirds of its grants, and a burst of thousands is now refused sooner.
+
+**That cost was a regression.** CI failed the released `TestEmptyLeasesDoNotFillTheStripesThatEachHoldThemAll`: 50 callers that grant 11,000 leases were told "too many requests" within a second.
+It had passed on fewer cores, where the ordering group does not outrun the stripes. The test is right, and is unchanged.
+
+**The third fix** gives each router a burst of 16,384 grants before the ration, as long as no stripe is that far behind. A flood spends it once, and gets no more until it has paused for 10 s.
+We did not make refused grants wait in the router: kube-apiserver holds a lock during a grant, for which all its Event writes wait.
+`TestABurstOfGrantsIsNotRationedUntilItIsSpent` covers it. **It cost** other tenants a slow moment at a flood's start.
