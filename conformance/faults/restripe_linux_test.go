@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -44,6 +45,22 @@ func (y *yard) file() *topology.Cluster {
 
 func (y *yard) wantStripes(n int) {
 	y.sh("sed -i -E 's/events, stripes: [0-9]+/events, stripes: %d/' %s", n, y.ConfigFile)
+}
+
+func (y *yard) operatorsGeneration() int {
+	cluster, err := topology.Load(y.ConfigFile)
+	y.must(err)
+	return cluster.Generation
+}
+
+// takeGeneration mends the file of an `apply` that was killed before it could save it. Nothing tells that file from a stale copy.
+func (y *yard) takeGeneration() {
+	text, err := os.ReadFile(y.ConfigFile)
+	y.must(err)
+	text, err = topology.Plan(text, topology.SetGeneration(y.file().Generation))
+	y.must(err)
+	y.must(os.WriteFile(y.ConfigFile, text, 0o600))
+	y.note("the killed command had not saved its file")
 }
 
 // restripeUntil begins a change, and kills its command at a step.
@@ -140,7 +157,10 @@ func TestMachinesCallOffAChangeOfStripes(t *testing.T) {
 		for stripes := 1; stripes <= 2; stripes++ {
 			y.finishRestriping(stripes)
 			for step := range 2 {
-				y.restripeUntil(3, step)
+				before := y.operatorsGeneration()
+				if y.restripeUntil(3, step); y.operatorsGeneration() == before {
+					y.takeGeneration()
+				}
 				y.wantStripes(stripes)
 				callingOff := y.Spawn(y.admin("apply")...)
 				time.Sleep(time.Duration(y.dice.IntN(1000)) * time.Millisecond)
