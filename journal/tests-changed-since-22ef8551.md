@@ -9,10 +9,21 @@ A reader who wrote none of the changes read those to every test file that had lo
 | `TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere` | 0d5f92b6 has it wait for the search before its fault | **Weaker.** Without the wait, its keep-alive timed out in 3 runs of 5. The old assertion conflicts with [a fix](bugs/a-lease-outlives-an-unlisted-part.md), so it is not back. `TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere` checks less: the home renews the lease, and confirms once the shard returns |
 | `TestOneCallersResetsFailNobodyElse` | 3d59f877 cancels puts in place of gets | **Not restored.** With gets back, the renewal got 504 in 1 run of 5. With six copies on three cores and the race detector, gets failed 2 of 25, and today's two cases 3 and 5. The cause is not known. A guess: a late probe makes the apiserver count as silent |
 | `TestARemovedMachineThatReachesNoOtherServesNoDeniedKey` | Its supervisor no longer woke | It now wakes after the rest. Passed 3 of 3 |
-| `TestARevokeThatMissesAShardTimesOutAndCanBeRepeated`, `TestEventShardDown` | A Revoke is whole or refused | As strict from `finalize` on. No marked test shows the partial Revoke before that |
-| `TestASecondFailoverDoesNotWaitForAGapToFill` | It finalizes first, and asserts | Stricter from `finalize` on. Without that, 6 seeds of 6 fail, and no marked test shows it |
+| `TestARevokeThatMissesAShardTimesOutAndCanBeRepeated`, `TestEventShardDown` | A Revoke is whole or refused | As strict from `finalize` on. `TestARevokeThatTimesOutIsWholeBeforeFinalize` marks the partial Revoke before that |
+| `TestASecondFailoverDoesNotWaitForAGapToFill` | It finalizes first, and asserts | Stricter from `finalize` on. Without that, 6 seeds of 6 fail, which `TestASecondFailoverBeforeFinalize` marks |
 | `TestACostlyClientStopsNobodyElse` | A marker that could not fail is gone | No assertion is lost, but an open bug has no test |
 | `TestPromise` | It plays up to 15 times if the host steals time | Same load and limits, and the choice ignores the p99. But a slow run can now be dropped |
+
+## Later changes
+
+A second reader, who wrote none of them, checked these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestARemovedMachineThatReachesNoOtherServesNoDeniedKey` | 9edf66e4 wakes the supervisor after 8 s, and reads for 5 s more | **Stricter.** The first 8 s are unchanged. With a router's rules made never to lapse, it fails. It takes any error for a pass, but its twin on the last release shows that this set-up serves the key. No test wakes router and supervisor together, as 22ef8551's did, but that one could not fail |
+| `TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere` | 9edf66e4 adds it | **It removed nothing, but hid a bug:** it dropped the keep-alive's result, so any error passed, and so did a false confirmation. It now excuses only `request timed out`, as a known bug, and requires that a newer lease is renewed meanwhile. 22ef8551's assertion, that the keep-alive succeeds, still does not hold |
+| `TestMachinesCallOffAChangeOfStripes` | d84c3cb2 gives the file the cluster's generation if the killed `apply` had not saved it | **As strict,** by reading. Faults, load and checks are the same. An `apply` that never saved its file would still fail the next change. The test sets the generation, where the refusal says to take a machine's file, so it does not try that advice |
+| `TestStripesThatAreBehindCostOnlyAFloodItsGrants` | 7cf1fa3e starts it with the burst spent | **As strict for the ration,** by reading: it has the same four steps. That the ration starts at once is no longer meant to hold. The new test covers the burst, its end, a long queue, and calms of 9 and 10 s. Neither measures the quiet puts that the ration protects |
 
 ## As strict, or stricter
 
@@ -33,4 +44,4 @@ All the others, by reading alone. No passing assertion became an expected failur
 4. There too, a Revoke is refused while a part's shard is down, or if its client's ping takes over 2.5 s.
 5. There too, a router may hold four responses beyond its 512 MiB for lists, where it held one.
 
-Every test in `conformance/promises.md` exists. CI runs all but `TestGatewaysRecord`, which is the only test of one of the gateway's rows.
+Every test in `conformance/promises.md` exists. CI runs all but `TestGatewaysRecord`. One of the gateway's rows is therefore checked in CI only without faults, by `TestDirect`.

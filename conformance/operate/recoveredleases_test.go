@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -20,6 +22,7 @@ import (
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -49,6 +52,18 @@ func (c chosenLeases) put(ctx context.Context, age string, id clientv3.LeaseID) 
 
 func (c chosenLeases) revoke(ctx context.Context, id clientv3.LeaseID) error {
 	_, err := c.client.Revoke(ctx, id)
+	return err
+}
+
+// keepAliveUnrepeated returns the router's own error, on which clientv3 would try again.
+func (c chosenLeases) keepAliveUnrepeated(id clientv3.LeaseID) error {
+	stream, err := pb.NewLeaseClient(c.client.ActiveConnection()).LeaseKeepAlive(patient(c.t))
+	check(c.t, err)
+	check(c.t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
+	renewed, err := stream.Recv()
+	if err == nil && renewed.TTL <= 0 {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
 	return err
 }
 
@@ -521,11 +536,18 @@ func TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere(t *testing.
 	c.recoverFromBehind("default")
 	put(t, c.client, "served", "again")
 	c.WaitFor("the lease to age", func(adminapi.Status) bool { return c.part("default", id).Left < time.Hour-3*time.Second })
-	aged := c.part("default", id).Left
+	var unconfirmed error
 	c.WaitFor("a keep-alive to renew the lease", func(adminapi.Status) bool {
-		_, _ = c.client.KeepAliveOnce(briefly(t), id)
-		return c.part("default", id).Left > aged
+		sent := time.Now()
+		unconfirmed = c.keepAliveUnrepeated(id)
+		return c.part("default", id).Left > time.Hour-time.Since(sent)-time.Second
 	})
+	if unconfirmed != nil && !errors.Is(unconfirmed, rpctypes.ErrGRPCTimeout) {
+		t.Fatal(unconfirmed)
+	}
+	knownbug.Shows(t, "after a recovery, an older lease's keep-alives time out until every shard has answered", unconfirmed)
+	check(t, c.grant(patient(t), id+1))
+	check(t, c.keepAliveUnrepeated(id+1))
 	c.Restart("pods-1")
 	c.WaitFor("a keep-alive to be confirmed", func(adminapi.Status) bool {
 		_, err := c.client.KeepAliveOnce(patient(t), id)

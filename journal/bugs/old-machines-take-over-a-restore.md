@@ -1,6 +1,6 @@
 # Machines that a restore left behind took the restored cluster over
 
-**Found by** an independent test of this round's fixes. The last release did not have it. After a backup, an `apply`, and a restore on one old machine and two new ones, the other two old machines came back.
+**Found by** an independent test of recent fixes. The last release did not have it. After a backup, an `apply`, and a restore on one old machine and two new ones, the other two old machines came back.
 The first took their file, the new ones stopped as dropped, and 200 of 200 writes acknowledged since the restore were missing. A restored lone replica did not start again after a reboot.
 
 **Cause.** The fix for a lone replica beside its grown shard let machines offer their file to one that does not name them. A restore keeps the ID and takes the generation back, so the abandoned file looked later.

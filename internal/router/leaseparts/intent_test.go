@@ -12,11 +12,14 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // withKeysInHolders returns a home whose lease 1 has a key in each holder.
-func withKeysInHolders(t *testing.T) (*clients, Home) {
-	c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
+func withKeysInHolders(t *testing.T) (*clients, Home) { return withKeysInHoldersAt(t, version.Newest) }
+
+func withKeysInHoldersAt(t *testing.T, v version.Number) (*clients, Home) {
+	c := &clients{newWorldAt(t, v, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
 	h := Home{"a", c.reach, func() []string { return holders }, nil}
 	c.runAlone(func(ctx context.Context) {
 		c.grant(ctx, h, 1, "")

@@ -11,14 +11,7 @@ func Shows(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
 		t.Errorf("the known bug %q did not show: if it is fixed, remove this marker and its known issue", bug)
+		return
 	}
-	MayShow(t, bug, broken)
-}
-
-// MayShow takes the outcome of an assertion that a bug breaks only in a race. It never fails the test.
-func MayShow(t testing.TB, bug string, broken error) {
-	t.Helper()
-	if broken != nil {
-		t.Logf("expected failure, of the known bug %q: %v", bug, broken)
-	}
+	t.Logf("expected failure, of the known bug %q: %v", bug, broken)
 }

@@ -52,19 +52,43 @@ func TestAFailoverDoesNotWaitForWhatAFollowerMissed(t *testing.T) {
 func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
 		w.finalize()
-		openGaps(w)
-		w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
-		leader := w.leader()
-		leader.kill()
-		for _, m := range w.machines {
-			if m.process == nil && m.id != leader.id {
-				m.startAfter(0)
-			}
-		}
-		if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
-			t.Errorf("seed %d: no write succeeds", seed)
+		if err := failOverTwice(w); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	})
+}
+
+func TestASecondFailoverBeforeFinalize(t *testing.T) {
+	eachShard(t, func(w *world, _ uint64) {
+		knownbug.Shows(t, "before finalize, a second failover waits for a follower to catch up", failOverTwice(w))
+		fillGaps(w)
+	})
+}
+
+func failOverTwice(w *world) error {
+	openGaps(w)
+	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+	leader := w.leader()
+	leader.kill()
+	for _, m := range w.machines {
+		if m.process == nil && m.id != leader.id {
+			m.startAfter(0)
+		}
+	}
+	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+		return errors.New("no write succeeds")
+	}
+	return nil
+}
+
+// fillGaps ends all faults, and requires that writes succeed again.
+func fillGaps(w *world) {
+	for _, m := range w.machines {
+		m.loses = nil
+	}
+	w.fillsTake = 0
+	w.endFaults()
+	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
 }
 
 // The usual faults seldom leave a replica with a gap and the longest log. Here they begin just then.
@@ -128,12 +152,7 @@ func TestAFailoverAfterAMissedMove(t *testing.T) {
 	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
 		waits = errors.New("no write succeeds")
 	}
-	for _, m := range w.machines {
-		m.loses = nil
-	}
-	w.fillsTake = 0
-	w.endFaults()
-	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+	fillGaps(w)
 	knownbug.Shows(t, "a failover waits for a follower that has missed a change of members", waits)
 }
 
