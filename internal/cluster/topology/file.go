@@ -176,7 +176,7 @@ func decode(text []byte, by author) (*source, error) {
 		err = cmp.Or(errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder)), checkEntries(&s.root))
 	}
 	if err == nil && by == byHand {
-		err = cmp.Or(s.checkBlanks(), s.checkSpelling())
+		err = cmp.Or(checkTags(&s.root, text), s.checkBlanks(), s.checkSpelling())
 	}
 	if err != nil {
 		message := unknownSetting.ReplaceAllStringFunc(err.Error(), listKnownSettings)
