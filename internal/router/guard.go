@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
@@ -17,7 +18,7 @@ import (
 )
 
 // guardLeases keeps a client from deleting a key by moving it to a lease that then ends. Where it is denied deletes,
-// it may put a key on a lease only if the key is new, or checkMove allows it.
+// it may put a key on a lease only if the key is new, or checkMove allows it. A put with no lease ends no key's life, so it needs no guard.
 func (p *port) guardLeases(c *claim, spans []etcdwire.Span) {
 	earlier := 0
 	for i := range spans {
@@ -104,7 +105,7 @@ func (w *write) checkThenSend() {
 	})
 }
 
-// checkMove lets a key leave a lease for one whose TTL is no lower, unless another identity has granted it, and may be renewing it.
+// checkMove lets a key leave a lease for one that does not shorten its life, unless another identity has granted it, and may be renewing it.
 // Nobody renews the leases of Events, which pass between gateways and apiservers.
 func (w *write) checkMove(put leasedPut, from int64) error {
 	denied, s := outcome{code: shardapi.Denied}, w.claim.shard
@@ -118,7 +119,7 @@ func (w *write) checkMove(put leasedPut, from int64) error {
 		return err
 	}
 	next, err := s.leases().Facts(ctx, put.lease)
-	if err == nil && next.TTL == 0 && w.leaseHome != nil {
+	if err == nil && (next.TTL == 0 || next.Kind == shardapi.ClosedPart) && w.leaseHome != nil {
 		next, err = w.leaseHome.leases().Facts(ctx, put.lease)
 	}
 	switch {
@@ -126,7 +127,7 @@ func (w *write) checkMove(put leasedPut, from int64) error {
 		return err
 	case next.Kind == shardapi.NoLease:
 		return outcome{code: shardapi.LeaseNotFound}
-	case next.TTL < old.TTL:
+	case shortensLife(old, next):
 		return denied
 	case old.Kind == shardapi.NoLease || strings.HasPrefix(put.key, s.router.cluster.EtcdPrefix+"events/"): // the first has taken the key with it
 		return nil
@@ -137,6 +138,15 @@ func (w *write) checkMove(put leasedPut, from int64) error {
 		return denied
 	}
 	return err
+}
+
+// shortensLife reports whether a key would get a lower TTL by a change of lease, or less time from a lease that is no longer fresh.
+// A lease is fresh while kube-apiserver and gateways reuse it, for a twentieth of its TTL, and between a short one's keep-alives.
+// That margin counts from the TTL, and not from the time left, so that a series of moves takes no more than one.
+func shortensLife(old, next shardapi.LeaseFacts) bool {
+	ttl := time.Duration(old.TTL) * time.Second
+	fresh := ttl - min(ttl/20+30*time.Second, ttl/2)
+	return next.TTL < old.TTL || next.Left < min(old.Left, fresh)
 }
 
 // trialOf returns a Txn that takes the same path, and only finds the lease of each operation's key.
