@@ -54,7 +54,7 @@ func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
 
 // Done takes the home's reply.
 func (r *renewal) Done(reply shardapi.Reply) {
-	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted && r.port.keeperOf(lease) == nil {
+	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted && !lease.Unrenewable && r.port.keeperOf(lease) == nil {
 		r.finish(r.stream.Context(), reply)
 	} else if r.memory.take(waitingRenewalBytes) {
 		r.done, reply.Body = make(chan struct{}), bytes.Clone(reply.Body)
@@ -101,9 +101,12 @@ func (r *renewal) finish(ctx context.Context, reply shardapi.Reply) {
 	ttl, _ := etcdwire.Int(reply.Body, 3)
 	lease, malformed := leaseparts.FactsIn(reply.Body)
 	err := cmp.Or(errorOf(reply), malformed)
-	if lease.Kind != shardapi.WholeLease {
+	switch {
+	case lease.Kind != shardapi.WholeLease:
 		ttl = 0
-	} else if err == nil && ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted) {
+	case err == nil && lease.Unrenewable: // it has not ended, so a TTL of 0 would be wrong too
+		err = outcome{code: shardapi.Unknown}
+	case err == nil && ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted):
 		if err = r.home.leases().Renew(ctx, lease); outcomeOf(err).code == shardapi.LeaseNotFound {
 			ttl, err = 0, nil
 		} else if err != nil {

@@ -1,4 +1,4 @@
-# A lease outlives a part whose record a recovery has lost (mostly fixed)
+# A lease outlives a part whose record a recovery has lost
 
 **Found by** reading [the protocol](../timing-leases-in-parts.md).
 
@@ -38,3 +38,21 @@ The survivor is the same for all 2^N subsets, so a holder with fewer than N bits
 Nor may a holder drop a record once the home has seen the lease end, since an older survivor or a backup brings the lease back.
 
 So a bounded holder errs one way or the other. To fail every older lease's keep-alive once the memory has overflowed would give no wrong answer. But it would end leases that never had a key elsewhere, and delete their keys, whenever a busy cluster's default shard is restored alone from an old backup. That was not built.
+
+**Later, it was built,** since a refusal is better than a wrong answer, and with a narrower test than "has overflowed".
+
+| Rule | Why not, or why |
+|---|---|
+| Fail if the memory is full | The event shard's always is, so every recovery would end every older lease. `TestPartsThatAreForgottenButWereListedFailNoKeepAlive` guards against that |
+| The home notes each holder's highest listed number | Listings overtake each other, so a lower number can be lost |
+| Date listings by the home's revision | That stands still if all keys are in other shards |
+| **Date listings by the home's next serial** | It grows with each grant, and jumps in each epoch |
+
+A part keeps the date of its listing. The oldest remembered part also takes the latest date of those that were dropped. A home notes its date as an epoch begins.
+If a search finds that a holder has dropped a part of that date or later, the lease is *unrenewable*, unless the holder has its part from before the loss.
+Its keep-alives time out, and it expires. To end it at once would delete keys within a TTL that was promised. The mark is in the home's state, since a Revoke and a listing must still get past the search.
+
+**Cost.** In that case leases that never had a key in the holder expire too, as the proof says that they must. So they do if 4,096 first uses with no grant between them came just before the loss, and have all expired.
+A part takes 8 more bytes, and a snapshot three new kinds of record, from cluster version 10. Parts from before `finalize` have no date until their next keep-alive, and a home that is recovered before it notes none.
+
+**Tests.** `TestNoKeepAliveIsConfirmedHoweverManyUnlistedPartsHaveExpired` is now an assertion. `TestNoKeepAliveIsConfirmedIfAShardHasForgottenTheLeasesExpiredPart` has real processes. Both failed without the fix.

@@ -335,6 +335,7 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 	}
 	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
 		s.ordering.orphanStripes()
+		s.leases.noteLostListings()
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)

@@ -15,18 +15,32 @@ const mostExpiredParts = 4096
 //
 // A recovered home learns from them that a lease has ended whose part it no longer lists. Only its last listings can be lost,
 // and no part is made while it is down. So those parts stay the newest, however long that lasts and whatever else expires.
+// If it has lost more listings than are remembered, their dates tell it so.
 type expiredParts map[string][]expiredPart
 
 type expiredPart struct {
 	id            int64
 	grant, number uint64
 	grantedAt     int64
+	listedAt      uint64 // the first of a full list has the latest of all that were dropped, too
 }
 
 func (e expiredParts) add(home string, p expiredPart) {
 	at, _ := slices.BinarySearchFunc(e[home], p, func(a, b expiredPart) int { return cmp.Compare(a.number, b.number) })
 	parts := slices.Insert(e[home], at, p)
-	e[home] = parts[max(len(parts)-mostExpiredParts, 0):]
+	if len(parts) > mostExpiredParts {
+		parts[1].listedAt = max(parts[0].listedAt, parts[1].listedAt)
+		parts = parts[1:]
+	}
+	e[home] = parts
+}
+
+// forgot returns shardapi.LeaseFacts.Forgot.
+func (e expiredParts) forgot(home string) uint64 {
+	if len(e[home]) < mostExpiredParts {
+		return 0
+	}
+	return e[home][0].listedAt
 }
 
 // last returns the newest with an ID, or zeros.
@@ -52,10 +66,13 @@ func (e expiredParts) clone() expiredParts {
 func (e expiredParts) write(out *blockWriter) {
 	for _, home := range slices.Sorted(maps.Keys(e)) {
 		for _, p := range e[home] {
-			if p.grantedAt == 0 {
-				out.record(expiredPartRecord, p.id, int64(p.grant), int64(p.number))
-			} else {
+			switch {
+			case p.listedAt != 0:
+				out.record(listedExpiredPartRecord, p.id, int64(p.grant), int64(p.number), p.grantedAt, int64(p.listedAt))
+			case p.grantedAt != 0:
 				out.record(datedExpiredPartRecord, p.id, int64(p.grant), int64(p.number), p.grantedAt)
+			default:
+				out.record(expiredPartRecord, p.id, int64(p.grant), int64(p.number))
 			}
 			out.block = codec.AppendBytes(out.block, home)
 		}
@@ -64,8 +81,11 @@ func (e expiredParts) write(out *blockWriter) {
 
 func (e expiredParts) readRecord(kind byte, r *codec.Reader) {
 	p := expiredPart{id: r.Int(), grant: r.Uint(), number: r.Uint()}
-	if kind == datedExpiredPartRecord {
+	if kind != expiredPartRecord {
 		p.grantedAt = r.Int()
+	}
+	if kind == listedExpiredPartRecord {
+		p.listedAt = r.Uint()
 	}
 	e.add(string(r.Bytes()), p)
 }

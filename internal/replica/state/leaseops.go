@@ -105,10 +105,10 @@ func (ls *leases) revoke(id int64, request []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-// keepAlive succeeds with a TTL of 0 if the lease is gone, as in etcd.
+// keepAlive succeeds with a TTL of 0 if the lease is gone, as in etcd, or is unrenewable.
 func (ls *leases) keepAlive(id int64, request []byte) (code shardapi.Code, ttl int64) {
 	l, ok := ls.own(id)
-	if !ok || l.deadline <= ls.clock && !ls.ordering.leasesWait() {
+	if !ok || l.unrenewable || l.deadline <= ls.clock && !ls.ordering.leasesWait() {
 		return shardapi.OK, 0
 	}
 	renewer, mustOwn := field(request, 2), field(request, 3) != 0
@@ -135,7 +135,9 @@ func (ls *leases) appendReply(b []byte, c *shardapi.Command, detail int64) []byt
 			b = ls.appendFacts(b, c.Body, id)
 		}
 		return b
-	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpSeal, shardapi.OpRevisionOfAge:
+	case shardapi.OpPartList:
+		return codec.AppendUint(codec.AppendInt(b, detail), ls.nextSerial())
+	case shardapi.OpPartMake, shardapi.OpSeal, shardapi.OpRevisionOfAge:
 		return codec.AppendInt(b, detail)
 	default:
 		return b

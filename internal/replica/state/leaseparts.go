@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // This is a shard's side of the protocol of package leaseparts. Each step may be repeated.
@@ -12,6 +14,9 @@ import (
 // listingTime is far longer than a router takes from reading a lease to listing its part.
 // So a closed part outlasts every keep-alive that was acknowledged without it.
 const listingTime = time.Minute
+
+// datesListings is the cluster version from which a home can tell that a holder has forgotten parts whose listings it has lost.
+const datesListings version.Number = 10
 
 // A numberSpan is the numbers that a shard has given its parts in one epoch.
 type numberSpan struct{ first, last uint64 }
@@ -41,7 +46,7 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 		ls.endPart(c.LeasePart)
 	default:
 		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {
-			l.listed = c.Epoch + 1
+			l.listed, l.unrenewable = c.Epoch+1, l.unrenewable || c.Unrenewable && ls.version >= datesListings
 			ls.set(l)
 		}
 	}
@@ -122,6 +127,9 @@ func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
 	case part.closed:
 		part.closed, part.deadline, part.date = false, 0, ls.dateOf(c.ID)
 	}
+	if ls.version >= datesListings {
+		part.listedAt = cmp.Or(part.listedAt, c.ListedAt)
+	}
 	part.deadline = max(part.deadline, after(ls.clock, max(c.Left, 1)))
 	ls.set(part)
 	return shardapi.OK
@@ -176,6 +184,21 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 // mayHaveUnlisted reports whether a restore or a recovery may have lost the record of one of a lease's parts.
 func (ls *leases) mayHaveUnlisted(l lease) bool {
 	return ls.epoch != 0 && l.listed != ls.epoch+1
+}
+
+func (ls *leases) nextSerial() uint64 { return ls.lastSerial + 1 }
+
+// noteLostListings comes before a new epoch. An earlier loss still counts while some lease awaits its search.
+func (ls *leases) noteLostListings() {
+	if ls.version < datesListings {
+		return
+	}
+	for l := range ls.byID.Scan {
+		if ls.lostFrom != 0 && !l.isPart() && !l.closed && ls.mayHaveUnlisted(l) {
+			return
+		}
+	}
+	ls.lostFrom = ls.nextSerial()
 }
 
 func (ls *leases) partsOf(id int64) (parts []shardapi.LeasePart) {

@@ -20,6 +20,7 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
 		Intent: ls.intents[id].name, Decider: ls.intents[id].decider, Decides: ls.intents[id].partDecides, GrantedAt: l.grantedAt,
+		ListedAt: l.listedAt, NextSerial: ls.nextSerial(), LostFrom: ls.lostFrom, Unrenewable: l.unrenewable,
 	}
 	switch {
 	case !exists:
@@ -51,7 +52,10 @@ func (ls *leases) appendFacts(b, request []byte, id int64) []byte {
 
 func (x *execution) leaseFacts(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
-	part := shardapi.ReadLeasePart(&r)
+	part, home := shardapi.ReadLeasePart(&r), ""
+	if r.Len() > 0 {
+		home = string(r.Bytes())
+	}
 	switch {
 	case r.Err() != nil:
 		return shardapi.Malformed
@@ -59,7 +63,7 @@ func (x *execution) leaseFacts(body []byte) shardapi.Code {
 		return shardapi.Resend // its stripes may know better
 	}
 	facts := x.store.leases.facts(part.ID, part.Number)
-	facts.Keyless = x.store.leases.keyless(part.ID)
+	facts.Keyless, facts.Forgot = x.store.leases.keyless(part.ID), x.store.leases.expired.forgot(home)
 	x.out = facts.Append(x.out)
 	return shardapi.OK
 }

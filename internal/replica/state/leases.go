@@ -22,9 +22,11 @@ type lease struct {
 	listed    uint64        // one more than the last epoch in which all its parts were known to be listed, or 0
 	number    uint64        // of a part
 	grantedAt int64         // of a part: the date that its lease has at home, or 0
+	listedAt  uint64        // of a part: shardapi.LeaseFacts.ListedAt
 	home      string        // of a part, unless it is untimed
 	// closed hides it from clients and stripes. A part is closed until it is listed, and a lease that has ended until its parts have.
-	closed bool
+	closed      bool
+	unrenewable bool // shardapi.LeaseFacts.Unrenewable
 }
 
 func (l lease) untimed() bool { return l.ttl == 0 }
@@ -59,6 +61,7 @@ type leaseTables struct {
 	seals      map[int64]int64  // their numbers, by lease ID: see leaseseals.go
 	intents    map[int64]intent // by lease ID: see leaseintents.go
 	lastSerial uint64
+	lostFrom   uint64 // shardapi.LeaseFacts.LostFrom
 	former     formerLeases
 }
 
@@ -191,7 +194,7 @@ func (ls *leases) expire(budget int) {
 			l.closed, l.deadline = true, math.MaxInt64
 			ls.set(l)
 		} else if ls.unlist(l.id); l.isPart() && !l.closed {
-			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number, l.grantedAt})
+			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number, l.grantedAt, l.listedAt})
 		}
 	}
 }

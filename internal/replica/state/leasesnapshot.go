@@ -23,6 +23,9 @@ const (
 	datedExpiredPartRecord
 	intentRecord
 	deciderRecord // of an intent before it, unless the home decides
+	listingRecord // of a lease before it, if that has a listedAt or is unrenewable
+	listedExpiredPartRecord
+	lostFromRecord byte = 38 // left out if it is 0
 )
 
 func (t *leaseTables) clone() leaseTables {
@@ -65,6 +68,10 @@ func (t *leaseTables) write(out *blockWriter) {
 		if l.grantedAt != 0 {
 			out.record(grantedAtRecord, l.id, l.grantedAt)
 		}
+		if l.listedAt != 0 || l.unrenewable {
+			out.record(listingRecord, l.id, int64(l.listedAt))
+			out.block = codec.AppendBool(out.block, l.unrenewable)
+		}
 		if i, ok := t.intents[l.id]; ok {
 			out.record(intentRecord, l.id, int64(i.name), int64(i.until))
 			if i.partDecides || i.decider.Shard != "" {
@@ -75,6 +82,9 @@ func (t *leaseTables) write(out *blockWriter) {
 	}
 	for _, span := range t.numbered {
 		out.record(partNumbersRecord, int64(span.first), int64(span.last))
+	}
+	if t.lostFrom != 0 {
+		out.record(lostFromRecord, int64(t.lostFrom))
 	}
 	t.expired.write(out)
 	for p := range t.parts.Scan {
@@ -116,6 +126,13 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		l.grantedAt = r.Int()
 		ls.set(l)
 		return ok
+	case listingRecord:
+		l, ok := ls.find(r.Int())
+		l.listedAt, l.unrenewable = r.Uint(), r.Bool()
+		ls.set(l)
+		return ok
+	case lostFromRecord:
+		ls.lostFrom = r.Uint()
 	case intentRecord:
 		id := r.Int()
 		ls.intents[id] = newIntent(r.Uint(), time.Duration(r.Int()))
@@ -125,7 +142,7 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		i.decider, i.partDecides = shardapi.ReadLeasePart(r), r.Bool()
 		ls.intents[id] = i
 		return ok
-	case expiredPartRecord, datedExpiredPartRecord:
+	case expiredPartRecord, datedExpiredPartRecord, listedExpiredPartRecord:
 		ls.expired.readRecord(kind, r)
 	case listedPartRecord:
 		ls.parts.Set(shardapi.ReadLeasePart(r))

@@ -72,7 +72,7 @@ func sectionOf(kind byte) byte {
 	case outcomeRecord:
 		return sessionRecord
 	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord,
-		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord:
+		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord, lostFromRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
 		return endedCopyRecord

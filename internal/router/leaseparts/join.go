@@ -87,11 +87,11 @@ func (h Home) listAndOpen(ctx context.Context, lease shardapi.LeaseFacts, part s
 	if err != nil {
 		return shardapi.Loan{}, err
 	}
-	return h.Shards.open(ctx, part, time.Duration(left.value))
+	return h.Shards.open(ctx, part, time.Duration(left.value), left.nextSerial)
 }
 
-func (shards Shards) open(ctx context.Context, part shardapi.LeasePart, left time.Duration) (shardapi.Loan, error) {
-	opened, err := shards.write(ctx, part.Shard, shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: left}.Append(nil))
+func (shards Shards) open(ctx context.Context, part shardapi.LeasePart, left time.Duration, listedAt uint64) (shardapi.Loan, error) {
+	opened, err := shards.write(ctx, part.Shard, shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: left, ListedAt: listedAt}.Append(nil))
 	return loanOf(part, opened.revision), err
 }
 
@@ -131,7 +131,7 @@ func (shards Shards) Follow(ctx context.Context, id int64, source, target string
 	held.Since, held.After = held.Grant, held.GrantedAt
 	part, err := h.makePart(ctx, held, shardapi.LeasePart{ID: id, Shard: target})
 	if err == nil {
-		_, err = shards.open(ctx, part, held.Left)
+		_, err = shards.open(ctx, part, held.Left, held.ListedAt)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package leaseparts
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -21,7 +22,7 @@ func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
 }
 
 func (h Home) renew(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
-	switch loan, err := h.Shards.open(ctx, part, lease.Left); CodeOf(err) {
+	switch loan, err := h.Shards.open(ctx, part, lease.Left, lease.NextSerial); CodeOf(err) {
 	case shardapi.LeaseChanged:
 		return h.add(ctx, lease, part)
 	case shardapi.LeaseNotFound:
@@ -36,14 +37,26 @@ func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
 	return held.Home == h.Name && lease.Includes(held)
 }
 
+// mayHaveForgotten reports whether a lease can have had a part that expired unlisted, and that its holder no longer remembers.
+// A part from after the loss is no proof against that, since a put makes one in place of any that is forgotten.
+func (h Home) mayHaveForgotten(lease, held shardapi.LeaseFacts) bool {
+	hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt <= lease.LostFrom
+	return lease.LostFrom != 0 && held.Forgot >= lease.LostFrom && !hadIt && held.Fate != shardapi.PartEnded
+}
+
 // search lists the parts that the home has lost track of. It fails unless every holder says whether it has one.
+// If one cannot know, it makes the lease unrenewable and returns LeaseChanged.
 func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 	if h.Holders == nil {
 		return h.failure(shardapi.NoLeader)
 	}
+	var unrenewable atomic.Bool
 	err := each(h.Holders(), func(_ int, holder string) error {
 		part, listed := lease.PartIn(holder)
-		held, _, err := h.Shards.look(ctx, part)
+		held, _, err := h.Shards.lookFor(ctx, part, h.Name)
+		if h.mayHaveForgotten(lease, held) {
+			unrenewable.Store(true)
+		}
 		switch {
 		case err != nil, listed && (held.Fate == shardapi.PartHeld || held.Number == part.Number):
 		case held.Kind == shardapi.UntimedPart: // whose holder is about to find its home
@@ -55,10 +68,11 @@ func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 		return err
 	})
 	if err == nil {
-		listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch}
+		listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch, Unrenewable: unrenewable.Load()}
 		_, err = h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
 	}
-	if CodeOf(err) == shardapi.LeaseNotFound { // of a part that was not listed when it ended, perhaps
+	// The part that was not found may not have been listed when it ended.
+	if CodeOf(err) == shardapi.LeaseNotFound || err == nil && unrenewable.Load() {
 		err = h.failure(shardapi.LeaseChanged)
 	}
 	return err

@@ -72,14 +72,17 @@ type PartChange struct {
 	Epoch        uint64
 	TTL          int64
 	Left         time.Duration
-	After        int64 // as in LeaseFacts
+	After        int64  // as in LeaseFacts
+	ListedAt     uint64 // likewise
+	Unrenewable  bool
 }
 
 // Append appends the change's encoding to b.
 func (c PartChange) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(c.LeasePart.Append(b), c.Replaces), c.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
+	return codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable)
 }
 
 // ParsePartChange decodes what PartChange.Append wrote.
@@ -91,6 +94,9 @@ func ParsePartChange(b []byte) (PartChange, error) {
 	}
 	if r.Len() > 0 { // since cluster version 10
 		c.After = r.Int()
+	}
+	if r.Len() > 0 {
+		c.ListedAt, c.Unrenewable = r.Uint(), r.Bool()
 	}
 	return c, r.Err()
 }
@@ -136,13 +142,19 @@ type LeaseFacts struct {
 	Fate      PartFate // of the one that was asked about
 	Number    uint64
 	Home      string
-	GrantedAt int64 // the After of its lease, or 0 if that is not known
+	GrantedAt int64  // the After of its lease, or 0 if that is not known
+	ListedAt  uint64 // the home's NextSerial when the part was listed or later, or 0 if that is not known
+	// Forgot is at least the ListedAt of any expired part that the shard no longer remembers, of the home that was named.
+	Forgot uint64
 
 	// Of a home. Parts may outlast the lease, until a Revoke has reached them.
 	Parts    []LeasePart
 	Unlisted bool   // the shard has been restored or recovered, so there may be other parts
 	Since    uint64 // a part with a lower Grant is of an earlier lease
 	Epoch    uint64
+	// NextSerial only grows, also in a restore or a recovery, so it dates listings. LostFrom is the earliest date of one that may have been lost, or 0.
+	NextSerial, LostFrom uint64
+	Unrenewable          bool // a part may have expired of which neither side has a record
 }
 
 // Append appends the facts' encoding to b.
@@ -152,7 +164,8 @@ func (f LeaseFacts) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(append(b, byte(f.Fate)), f.Number), f.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
 	b = f.Decider.Append(codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt))
-	return codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless), f.ListedAt), f.Forgot)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, f.NextSerial), f.LostFrom), f.Unrenewable)
 }
 
 // ParseLeaseFacts decodes what LeaseFacts.Append wrote.
@@ -168,6 +181,9 @@ func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
 	}
 	if r.Len() > 0 {
 		f.Decider, f.Decides, f.Keyless = ReadLeasePart(&r), r.Bool(), r.Bool()
+	}
+	if r.Len() > 0 {
+		f.ListedAt, f.Forgot, f.NextSerial, f.LostFrom, f.Unrenewable = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	}
 	return f, r.Err()
 }

@@ -51,10 +51,10 @@ const (
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 	OpLeaseReshare                 // only in earlier releases' logs
 	OpPartMake                     // PartChange of Home, Grant, Since, TTL, Left and Replaces, to a holder: makes a closed part; replies with its Number, as a varint
-	OpPartList                     // PartChange of LeasePart, Grant and Replaces, to the home; replies with the time that the lease has left, as a varint
-	OpPartRenew                    // PartChange of Number and Left, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
+	OpPartList                     // PartChange of LeasePart, Grant and Replaces, to the home; replies with the time that the lease has left and its NextSerial, as varints
+	OpPartRenew                    // PartChange of Number, Left and ListedAt, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
 	OpPartEnd                      // PartChange of Number, to the holder: deletes the part and its keys. LeaseChanged means that it lacks the intent which Replaces names
-	OpPartsListed                  // PartChange of Grant and Epoch, to the home: every shard has been searched for parts in that epoch
+	OpPartsListed                  // PartChange of Grant, Epoch and Unrenewable, to the home: every shard has been searched for parts in that epoch
 	OpLiftSeals                    // no body; a leader's own, if seals have lapsed
 	OpSeal                         // PartChange of Grant, to the home, or of LeasePart and Left, to a holder. Replies with a varint which, unless it is 0, lifts the seal as Replaces
 )
@@ -77,7 +77,7 @@ const (
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
 	OpOwnLeases                      // no body, or a true Bool to count open and closed parts too; replies with an OwnLease for each lease
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive, but of each stripe's own present, and also once the shard has moved out
-	OpLeaseFacts                     // LeasePart, of which a home needs only the ID; replies with LeaseFacts
+	OpLeaseFacts                     // LeasePart, of which a home needs only the ID, and perhaps the name of a home; replies with LeaseFacts
 	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
 	OpLeasesInParts                  // no body; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
 	OpGets                           // keys, each after its length; replies with an answer for each: see etcdwire.AppendGetResponse

@@ -1,0 +1,102 @@
+package leaseparts
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
+)
+
+// withSavedLease has a's survivor know of lease 1, and of no part.
+func withSavedLease(t *testing.T) (*clients, Home) {
+	c := &clients{newWorldAt(t, version.Newest, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
+	h := Home{"a", c.reach, func() []string { return holders }, nil}
+	c.runAlone(func(ctx context.Context) { c.grant(ctx, h, 1, "") })
+	c.shards["a"].save()
+	return c, h
+}
+
+// overflow uses more leases in x than that remembers, and lets them expire while their home is down.
+func (c *clients) overflow(h Home, whileLive func()) {
+	c.runAlone(func(ctx context.Context) {
+		for id := range int64(4100) {
+			c.grant(ctx, h, 10+id, "")
+			c.put(ctx, h, 10+id, "x")
+		}
+	})
+	whileLive()
+	c.shards["a"].down = true
+	for range 20 { // an entry expires only so many
+		c.pass(ttl)
+	}
+	c.shards["x"].save()
+	c.shards["x"].restore()
+	c.shards["a"].recoverFromSaved()
+	c.shards["a"].down = false
+}
+
+func (c *clients) isConfirmed(h Home, id int64) bool {
+	before := c.counts["keep-alives"]
+	c.runAlone(func(ctx context.Context) { c.keepAlive(ctx, h, id, "") })
+	return c.counts["keep-alives"] > before
+}
+
+func TestNoKeepAliveIsConfirmedHoweverManyUnlistedPartsHaveExpired(t *testing.T) {
+	for _, first := range []string{"nothing", "a put", "a search", "another recovery"} {
+		t.Run(fmt.Sprint(first, " comes first"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, h := withSavedLease(t)
+				home := c.shards["a"]
+				c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
+				c.overflow(h, func() {})
+				c.runAlone(func(ctx context.Context) {
+					switch first {
+					case "a put":
+						c.put(ctx, h, 1, "x")
+					case "a search":
+						if _, err := h.Listed(ctx, 1); err != nil {
+							t.Error(err)
+						}
+					case "another recovery":
+						home.save()
+						home.recoverFromSaved()
+					}
+				})
+				for range 2 {
+					if c.isConfirmed(h, 1) {
+						t.Fatal("a keep-alive was confirmed, though the lease's key has expired")
+					}
+					home.save()
+					home.restore()
+				}
+				if c.peek("a", 1).Kind != shardapi.WholeLease {
+					t.Error("the lease has ended before its TTL")
+				}
+				c.runAlone(func(ctx context.Context) {
+					if reply, err := h.Revoke(ctx, admission.Ticket{}, 1, AnyGrant); err != nil || reply.Code != shardapi.OK {
+						t.Errorf("a Revoke gets %v: %v", reply.Code, err)
+					}
+					c.grant(ctx, h, 2, "")
+				})
+				if !c.isConfirmed(h, 2) {
+					t.Error("a new lease cannot be renewed")
+				}
+			})
+		})
+	}
+}
+
+// The event shard's memory is always full.
+func TestPartsThatAreForgottenButWereListedFailNoKeepAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t)
+		c.overflow(h, c.shards["a"].save)
+		if !c.isConfirmed(h, 1) {
+			t.Error("a lease with no part cannot be renewed")
+		}
+	})
+}
