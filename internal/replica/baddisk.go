@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -65,17 +66,31 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 var errSnapshotOffered = errors.New("no space is left, and the leader's snapshot would free some")
 
 // awaitSmallerSnapshot closes the core once the leader would answer its return with a snapshot that fits, and is much smaller than its files.
-// Its own state may hold keys and history that the shard has since let go.
+// Its own state may hold keys and history that the shard has since let go. If the leader would send its log instead, it is asked to drop that.
 func (o *opening) awaitSmallerSnapshot() {
 	for o.await(time.After(snapshotRetryAfter)) {
 		last, _ := o.log.LastIndex()       // which has no error
 		free, _ := o.files.Free(o.DataDir) // on an error, assume that nothing is free
+		helps := func(bytes int64) bool {
+			return bytes <= disk.SnapshotRoom(free, o.diskReserve.saved) && o.log.Sizes().Total > worthShrinking(bytes)
+		}
 		for _, r := range o.group().Replicas {
-			if s, ok := o.statusOfPeer(o.ctx, r); ok && s.Role == RoleLeader && s.FirstIndex > last+1 &&
-				s.SnapshotBytes <= disk.SnapshotRoom(free, o.diskReserve.saved) && o.log.Sizes().Total > worthShrinking(s.SnapshotBytes) {
+			switch s, ok := o.statusOfPeer(o.ctx, r); {
+			case !ok || s.Role != RoleLeader:
+			case s.FirstIndex > last+1 && helps(s.SnapshotBytes):
 				o.fail(errSnapshotOffered)
+			case helps(s.Bytes):
+				o.declineLogOf(r, last)
 			}
 		}
+	}
+}
+
+func (o *opening) declineLogOf(leader *topology.Replica, after uint64) {
+	ctx, cancel := context.WithTimeout(o.ctx, stepWithin)
+	defer cancel()
+	if err := o.ask(ctx, leader, http.MethodPost, fmt.Sprint("/decline-log?after=", after), nil); err != nil {
+		o.Log.Warn("could not ask the leader for a snapshot", "error", err)
 	}
 }
 

@@ -219,8 +219,9 @@ func TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot(t *testing.T) {
 	s.wantValue("value")
 }
 
-func TestAReplicaOnAFullDiskTakesItsLeadersSmallerSnapshot(t *testing.T) {
-	t.Parallel()
+// expectReturnToFullDisk stops the third replica while it has large keys. It runs meanwhile once those are small, and starts the replica with too little room for its own snapshot.
+// One more key keeps its keptBytes.
+func expectReturnToFullDisk(t *testing.T, keptBytes int, meanwhile func(s *testShard, missed uint64)) {
 	const keys = 10
 	s := startShard(t, roomy)
 	s.serveAdmins()
@@ -230,7 +231,8 @@ func TestAReplicaOnAFullDiskTakesItsLeadersSmallerSnapshot(t *testing.T) {
 		_, _ = random.Read(value)
 		s.mustPut(fmt.Sprint(i), string(value))
 	}
-	s.await("it to have the keys", func() bool { return s.statusOf(r).Keys == keys })
+	s.mustPut("kept", string(value[:keptBytes]))
+	s.await("it to have the keys", func() bool { return s.statusOf(r).Keys == keys+1 })
 	s.stop(r)
 	for i := range keys {
 		s.mustPut(fmt.Sprint(i), "small")
@@ -238,23 +240,37 @@ func TestAReplicaOnAFullDiskTakesItsLeadersSmallerSnapshot(t *testing.T) {
 	missed := s.statusOf(s.leader()).Applied
 	s.beginHistoryAgain()
 	s.await("the history to go", func() bool { return s.statusOf(s.leader()).Bytes < 1<<20 })
-	keepsTheOld := func(peer *topology.Replica) bool {
-		status := s.statusOf(peer)
-		return status.FirstIndex <= missed || status.SnapshotBytes > 1<<20
-	}
-	for mib := 0; slices.ContainsFunc(s.replicas()[:2], keepsTheOld); mib++ {
-		if mib == 100 {
-			t.Fatal("a peer keeps its log")
-		}
-		s.churn()
-		time.Sleep(time.Second) // since recent log is kept
-	}
+	meanwhile(s, missed)
 	s.disk(r).free.Store(keys << 20 / 2)
 	s.disk(r).full.Store(true)
 	s.disk(r).noSnapshots.Store(false)
 	s.start(r)
+	s.await("the leader to drop the log", func() bool { return s.statusOf(s.leader()).FirstIndex > missed })
 	s.awaitReady(r)
 	s.wantValue("value")
+}
+
+func TestAReplicaOnAFullDiskTakesItsLeadersSmallerSnapshot(t *testing.T) {
+	t.Parallel()
+	expectReturnToFullDisk(t, 0, func(s *testShard, missed uint64) {
+		keepsTheOld := func(peer *topology.Replica) bool {
+			status := s.statusOf(peer)
+			return status.FirstIndex <= missed || status.SnapshotBytes > 1<<20
+		}
+		for mib := 0; slices.ContainsFunc(s.replicas()[:2], keepsTheOld); mib++ {
+			if mib == 100 {
+				t.Fatal("a peer keeps its log")
+			}
+			s.churn()
+			time.Sleep(time.Second) // since recent log is kept
+		}
+	})
+}
+
+// The log that it has missed is smaller than the snapshot, so the leader would keep that for ever.
+func TestAnIdleLeaderGivesItsSnapshotToAReplicaOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	expectReturnToFullDisk(t, 512<<10, func(*testShard, uint64) {})
 }
 
 func TestReplicasThatLoseTheirFilesWhileRunningSaveTheirState(t *testing.T) {

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -13,7 +12,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // Any two of the connections carry enough for the whole snapshot.
@@ -40,21 +38,17 @@ func TestACopyOfASnapshotOutlivesItsConnection(t *testing.T) {
 		_, broken := s.said.Load(r.ID + ": could not receive a snapshot")
 		return hasKey() || broken && link.breaks.Load() >= tries
 	})
-	var unhealed error
 	if !hasKey() {
-		unhealed = fmt.Errorf("it has no key after %d connections", tries)
+		t.Errorf("it has no key after %d connections", tries)
+	} else if link.breaks.Load() == 0 {
+		t.Error("no connection broke")
 	}
-	knownbug.Shows(t, "a copy of a snapshot starts again if its connection breaks", unhealed)
-
-	link.mended.Store(true)
-	s.await("the copy over a sound link", hasKey)
 }
 
-// A badLink breaks each connection to a replica after some bytes, until it is mended.
+// A badLink breaks each connection to a replica after some bytes.
 type badLink struct {
 	bytes  int64
 	breaks atomic.Int64
-	mended atomic.Bool
 }
 
 // startBehindBadLink has an empty replica listen elsewhere, and puts a badLink at the address that its peers know.
@@ -93,9 +87,7 @@ func (l *badLink) carry(ctx context.Context, from net.Conn, address string) {
 	}
 	go func() {
 		defer func() { _ = to.Close() }()
-		if _, err := io.CopyN(to, from, l.bytes); l.mended.Load() {
-			_, _ = io.Copy(to, from)
-		} else if err == nil {
+		if _, err := io.CopyN(to, from, l.bytes); err == nil {
 			l.breaks.Add(1)
 		}
 	}()

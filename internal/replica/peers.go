@@ -2,11 +2,8 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,8 +14,7 @@ import (
 	"example.com/keyspace.git/internal/wire/netpace"
 )
 
-// The kinds of frame between replicas. A snapshot's connection carries chunks,
-// then the message that announces them, and then a receipt comes back.
+// The kinds of frame between replicas. transfer.go has those of a snapshot.
 const (
 	frameMessage = iota + 1
 	frameChunk
@@ -31,9 +27,8 @@ const (
 	frameDirectives     // that a stripe's leader has had from the ordering group
 	frameOrderUnreached // by a stripe's leader
 	frameLinkLoad
+	frameTransfer // a transferHead, or the offset that answers it
 )
-
-const chunkBytes = 256 << 10
 
 // A peer is another replica of the shard. Each of a pair dials the other, and sends on what it dialed.
 type peer struct {
@@ -202,74 +197,4 @@ func (c *core) cutOffLocked(node consensus.Status) (names []string, isolated boo
 		}
 	}
 	return names, isolated
-}
-
-func receiveMessage(conn *link.Conn) (consensus.Message, error) {
-	_, payload, err := conn.Receive()
-	if err != nil {
-		return consensus.Message{}, err
-	}
-	return consensus.ParseMessage(payload)
-}
-
-// sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
-func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
-	conn, hangUp, err := c.dial(p.ctx, p.Replica, link.Snapshots)
-	if err != nil {
-		return err
-	}
-	defer hangUp()
-	c.pace(conn, link.Snapshots)
-	c.saver.awaitShortReplay(p.ctx)
-	if err := c.comparer.checkMaySend(); err != nil {
-		return err
-	}
-	meta, file, err := c.log.OpenSnapshot()
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }()
-	if err := c.versions.check(conn.Version); err != nil {
-		return err
-	}
-
-	began, receipt := c.now(), make(chan error, 1)
-	go func() { // receiving also notices a peer that has gone silent
-		_, _, err := conn.Receive()
-		receipt <- err
-	}()
-	size, err := io.CopyBuffer(conn.Writer(frameChunk), file, make([]byte, chunkBytes))
-	if err != nil {
-		return err
-	}
-	conn.Send(frameMessage, m.Append)
-	if err := <-receipt; err != nil {
-		return err
-	}
-	c.Log.Info("sent a snapshot", "to", p.ID, "index", meta.GetIndex(), "bytes", size, "took", (c.now() - began).Round(time.Millisecond))
-	return nil
-}
-
-func (c *core) receiveSnapshot(conn *link.Conn) {
-	var joined bool
-	c.drive(func(n *consensus.Node) { joined = n.Joined() })
-	if !joined {
-		return
-	}
-	var m consensus.Message
-	meta, err := c.log.ReceiveSnapshot(conn.Reader(frameChunk))
-	if err == nil {
-		m, err = receiveMessage(conn)
-	}
-	if err == nil && m.Raft.GetType() != raftpb.MsgSnap {
-		err = errors.New("no snapshot message followed it")
-	}
-	if err != nil {
-		c.Log.Warn("could not receive a snapshot", "error", err)
-		return
-	}
-	m.Raft.Snapshot = &raftpb.Snapshot{Metadata: meta}
-	c.drive(func(n *consensus.Node) { n.Step(m) })
-	conn.Send(frameReceipt, func(b []byte) []byte { return b })
-	_, _, _ = conn.Receive() // until the sender has read the receipt and hung up
 }

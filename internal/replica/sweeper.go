@@ -124,9 +124,3 @@ func (s *sweeper) overdue() uint64 {
 	}
 	return 0
 }
-
-func (s *sweeper) wantsSnapshot() bool {
-	newest, _ := s.log.Snapshot() // which has no error
-	through := s.overdue()
-	return through > 0 && newest.GetMetadata().GetIndex() <= through
-}

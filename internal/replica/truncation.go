@@ -2,6 +2,8 @@ package replica
 
 import (
 	"math"
+	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,29 @@ type truncator struct {
 	mark     uint64      // the applied index at markedAt
 	markedAt time.Duration
 	recent   atomic.Uint64 // the mark before that: no entry below it is kept for being recent
+	declined atomic.Uint64 // the last entry that a peer on a full disk wants a snapshot in place of
+}
+
+// unwanted returns the last entry that should go though a member that is away lacks it, or 0.
+func (t *truncator) unwanted() uint64 { return max(t.overdue(), t.declined.Load()) }
+
+func (t *truncator) wantsSnapshot() bool {
+	newest, _ := t.log.Snapshot() // which has no error
+	through := t.unwanted()
+	return through > 0 && newest.GetMetadata().GetIndex() <= through
+}
+
+// declineLog serves POST /decline-log?after=N, by which a peer whose log ends there asks to be sent a snapshot, and not the later entries.
+func declineLog(c *core, r *http.Request) error {
+	after, err := strconv.ParseUint(r.FormValue("after"), 10, 64)
+	if err != nil || after < c.truncator.declined.Load() {
+		return err
+	}
+	through, err := c.log.EndSegment()
+	if err == nil {
+		c.truncator.declined.Store(through)
+	}
+	return err
 }
 
 // step truncates the log each keepLogFor, and whenever it crowds the disk.
@@ -41,7 +66,7 @@ func (t *truncator) step() {
 	}
 	if due || t.spareLogCrowdsDisk() {
 		keepFrom := t.neededFrom(recent)
-		if room, _ := t.gauge.measure(); !room.tight() && uint64(t.common) >= t.overdue() {
+		if room, _ := t.gauge.measure(); !room.tight() && uint64(t.common) >= t.unwanted() {
 			keepFrom = min(keepFrom, t.common.keepFrom(t.log))
 		}
 		t.truncateLog(keepFrom)

@@ -20,6 +20,6 @@ We did not have a full replica give up its log: one more failure before it was r
 
 With all three replicas up, no gap, 150 MiB free and 40 s of large writes, the old code stayed out for the 80 s that we waited. The new was back 36 s after the load, in spite of a power cut.
 
-**What is left.** A replica whose own snapshot does not fit stays out for as long as its leader still has the log that it missed.
+**What was left.** A replica whose own snapshot did not fit stayed out for as long as its leader still had the log that it missed. [That was fixed later](a-full-disk-waits-for-the-leader-to-drop-its-log.md).
 
 **Cost.** In those cases the writer is held back, to a little over half its rate. No format changed. A replica's status has `first_index`.

@@ -189,9 +189,15 @@ func (l *Log) ReadSnapshot(readState func(io.Reader) error) (*raftpb.SnapshotMet
 	return r.meta, nil
 }
 
+// A SnapshotSource is a snapshot's file. Read checks it. ReadAt does not, and is for sending a part again.
+type SnapshotSource interface {
+	io.ReadCloser
+	io.ReaderAt
+}
+
 // OpenSnapshot returns the newest snapshot's file, for a peer's ReceiveSnapshot.
 // The file stays until the reader is closed. Damage is ErrCorrupt, and CheckFiles reports it.
-func (l *Log) OpenSnapshot() (*raftpb.SnapshotMetadata, io.ReadCloser, error) {
+func (l *Log) OpenSnapshot() (*raftpb.SnapshotMetadata, SnapshotSource, error) {
 	r, err := l.newSnapshotReader((*blockReader).file, l.noteSnapshotDamage)
 	if err != nil {
 		return nil, nil, err
@@ -206,7 +212,7 @@ type snapshotReader struct {
 	log    *Log
 	meta   *raftpb.SnapshotMetadata
 	chunks *chunkReader
-	file   io.Closer
+	file   *onceReader
 	note   func(index uint64, err error) error
 }
 
@@ -239,6 +245,10 @@ func (l *Log) endRead(index uint64) {
 func (r *snapshotReader) Read(p []byte) (int, error) {
 	n, err := r.chunks.Read(p)
 	return n, r.note(r.meta.GetIndex(), err)
+}
+
+func (r *snapshotReader) ReadAt(p []byte, offset int64) (int, error) {
+	return r.file.file.ReadAt(p, offset)
 }
 
 func (r *snapshotReader) Close() error {

@@ -45,6 +45,9 @@ const Guards Number = 10
 // LoggedRefusals is the first version in which a leader logs that it has no space for a write which is sent again.
 const LoggedRefusals Number = 10
 
+// Transfers is the first version in which the copy of a snapshot outlives its connection.
+const Transfers Number = 10
+
 // ShutOuts is the first version whose builds let a rule take a role away.
 const ShutOuts Number = 10
 
