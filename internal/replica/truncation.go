@@ -40,8 +40,8 @@ func (t *truncator) unwanted() uint64 { return max(t.overdue(), t.declined.Load(
 
 func (t *truncator) wantsSnapshot() bool {
 	newest, _ := t.log.Snapshot() // which has no error
-	through := t.unwanted()
-	return through > 0 && newest.GetMetadata().GetIndex() <= through
+	saved, swept := newest.GetMetadata().GetIndex(), t.overdue()
+	return swept > 0 && saved <= swept || saved < t.declined.Load()
 }
 
 // declineLog serves POST /decline-log?after=N, by which a peer whose log ends there asks to be sent a snapshot, and not the later entries.
