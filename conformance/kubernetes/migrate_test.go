@@ -162,7 +162,8 @@ func TestAnImportAsksTheApiserversHowManyEtcdsTheyHave(t *testing.T) {
 		return string(out), err
 	}
 	named := []string{honoured, "--override=/registry/configmaps/=" + other}
-	for _, tooFew := range [][]string{{"--etcd-servers-overrides=none"}, named} {
+	unrelated := []string{honoured, named[1], "--override=/calico/=" + unused}
+	for _, tooFew := range [][]string{{"--etcd-servers-overrides=none"}, named, unrelated} {
 		if out, err := importing(tooFew...); err == nil || !strings.Contains(out, "has 2 etcds in its --etcd-servers-overrides") {
 			t.Fatalf("with %q, the import gave %v\n%s", tooFew, err, out)
 		}

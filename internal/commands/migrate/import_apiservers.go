@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -18,6 +17,9 @@ import (
 
 const apiserverLimit = 5 * time.Second
 
+// unusedPrefix names an etcd that the apiservers have and keep nothing in.
+const unusedPrefix = "/unused/"
+
 var overrideCheck = regexp.MustCompile(`(?m)^\[[+-]\]etcd-override-\d+ `)
 
 // checkApiserversEtcds refuses to import fewer etcds than a running apiserver uses.
@@ -27,25 +29,30 @@ func (m *importer) checkApiserversEtcds(ctx context.Context) error {
 	if err != nil || len(published.Kvs) == 0 {
 		return err
 	}
-	named := m.options.overridesNamed()
+	named := m.options.overridesNamed(m.cluster.EtcdPrefix)
 	return each(ctx, addressesIn(published.Kvs[0].Value), func(ctx context.Context, apiserver string) error {
 		if used := len(overrideCheck.FindAll(healthChecks(ctx, apiserver), -1)); used > named {
 			return fmt.Errorf("the apiserver at %s has %d etcds in its --etcd-servers-overrides, and this command has %d, so a resource could be left behind: "+
-				"copy that flag to this command. If the apiservers ignore every item of an etcd, name it as --override /unused/=URLS", apiserver, used, named)
+				"copy that flag to this command. If the apiservers ignore every item of an etcd, name it as --override %s=URLS", apiserver, used, named, unusedPrefix)
 		}
 		return nil
 	})
 }
 
-// overridesNamed counts lists of servers as kube-apiserver does, in whichever flag has more.
-func (o Options) overridesNamed() int {
-	var flagged [][]string
+// overridesNamed counts lists of servers as kube-apiserver does, in whichever flag has more. Another program's etcd is not one of its.
+func (o Options) overridesNamed(etcdPrefix string) int {
+	var flagged, imported [][]string
+	for prefix, servers := range o.Etcds.Overrides {
+		if strings.HasPrefix(prefix, etcdPrefix) || strings.HasPrefix(prefix, unusedPrefix) {
+			imported = append(imported, servers)
+		}
+	}
 	for item := range strings.SplitSeq(o.ServersOverrides, ",") {
 		if parts := overrideItem.FindStringSubmatch(item); parts != nil {
 			flagged = append(flagged, strings.Split(parts[2], ";"))
 		}
 	}
-	return max(countDistinct(flagged), countDistinct(slices.Collect(maps.Values(o.Etcds.Overrides))))
+	return max(countDistinct(flagged), countDistinct(imported))
 }
 
 func countDistinct(lists [][]string) int {

@@ -97,6 +97,9 @@ func (r *Replay) Finish(revision int64, before, after Moment, leftOut []shardapi
 		return err
 	}
 	shard.leases, shard.clock = later, after.Clock
+	if len(later.intents) > 0 { // no earlier version makes or settles them, whatever the saved state's was
+		shard.version = max(shard.version, wholeRevokes)
+	}
 	for l := range shard.leases.byID.Copy().Scan {
 		if !l.untimed() && !l.closed && before.Clock < after.Clock {
 			l.deadline = max(l.deadline, min(l.renewedAt(after.Clock), l.deadline+after.Clock-before.Clock))
