@@ -19,7 +19,7 @@ So the least that the follower must receive and sync before the first new commit
 
 - **A leap is offered only when the quorum needs that follower,** and it is 8 MiB behind. An ordinary restart catches up as before.
 - **A replica with a gap never leads.** If its log is the longest, the election waits until it has filled the gap, which it does from any peer and with no leader. That is the old wait, after a third fault.
-- **No gap has a change of members in it.** A follower that missed one catches up the old way.
+- **No gap had a change of members in it.** A follower that missed one caught up the old way, until [the leap carried the roster](bugs/a-failover-waits-for-a-missed-move.md).
 
 ## What it gained
 

@@ -25,6 +25,12 @@ A second reader, who wrote none of them, checked these.
 | `TestMachinesCallOffAChangeOfStripes` | d84c3cb2 gives the file the cluster's generation if the killed `apply` had not saved it | **As strict,** by reading. Faults, load and checks are the same. An `apply` that never saved its file would still fail the next change. The test sets the generation, where the refusal says to take a machine's file, so it does not try that advice |
 | `TestStripesThatAreBehindCostOnlyAFloodItsGrants` | 7cf1fa3e starts it with the burst spent | **As strict for the ration,** by reading: it has the same four steps. That the ration starts at once is no longer meant to hold. The new test covers the burst, its end, a long queue, and calms of 9 and 10 s. Neither measures the quiet puts that the ration protects |
 
+A third reader checked the second's own change.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere` | 76539b91 keeps the keep-alive's result | **Stricter.** Any other error, a TTL of 0 and a confirmation now fail it, and a newer lease must be renewed. The lease must have been renewed to within 1 s of its TTL by the last keep-alive, where any gain passed, and it has aged 3 s first. Passed 2 of 2. Only the last attempt's error is judged, which lets the router find the new leader. The bug that it marks [has no fix](bugs/keep-alives-wait-for-every-shard-after-a-restore.md) |
+
 ## As strict, or stricter
 
 All the others, by reading alone. No passing assertion became an expected failure.

@@ -37,12 +37,7 @@ type changes struct {
 func (n *Node) changingMembers() bool { return n.applied.Index < n.changes.proposedAt }
 
 // Roster returns the members as of the state that was last Applied. It returns nil while a newer snapshot is being installed.
-func (v *view) Roster() *roster.Roster {
-	if v.applied.Index < v.members.active.index {
-		return nil
-	}
-	return new(v.members.active.Roster)
-}
+func (v *view) Roster() *roster.Roster { return v.members.ofState(v.applied.Index) }
 
 // Peers returns the replicas that the Node talks to, and has an address for.
 func (v *view) Peers() []roster.Member {

@@ -5,6 +5,9 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // In Raft a follower acknowledges an entry only after all earlier ones. So a leader whose quorum needs a follower that is far
@@ -19,8 +22,12 @@ import (
 //   - A distrusted disk may once have been a holder's, so a commit does not prove it while it has a gap.
 //   - No voter is demoted while one with a gap could help to commit that.
 //
-// Raft's own argument needs only the index and term at which a log ends, and a leap leaves those true. No gap has a change
-// of members in it. A replica with a gap votes and acknowledges, but it neither leads nor serves; see tail.go.
+// Raft's own argument needs only the index and term at which a log ends, and a leap leaves those true. If the members may have changed
+// in a gap, the same write stores the roster at its end, as a snapshot would. A replica with a gap votes and acknowledges,
+// but it neither leads nor serves; see tail.go.
+
+// leapsOverChanges is the first version in which a gap may have a change of members in it.
+const leapsOverChanges version.Number = 10
 
 const (
 	// A replica asks for more of its gap while fewer than so many pieces wait for its disk, and jobs for its state.
@@ -37,6 +44,7 @@ type gap struct {
 	end              Position
 	received, stored uint64 // how far it has been filled; stored is 0 until the leap is on disk
 	writing          int
+	roster           *roster.Roster // at its end, if that may be another than the head's
 
 	source uint64 // the peer that was last asked
 	askAt  int
@@ -50,12 +58,18 @@ func (v *view) behindGap() bool { return v.gap != nil || v.applied.Index < v.lea
 
 // hearLeap has the library take the leap for a snapshot, so that it also judges whether the log needs one.
 func (n *Node) hearLeap(from uint64, leap Leap) {
-	if from != n.leader || leap.Term != n.term || n.behindGap() || n.recovery.stage != proven ||
-		len(n.members.ahead) > 0 || n.members.active.Version != leap.Roster {
+	if from != n.leader || leap.Term != n.term || n.behindGap() || n.recovery.stage != proven {
 		return
 	}
-	n.leaping = &gap{end: leap.To, received: n.commit}
-	snapshot := &raftpb.Snapshot{Metadata: Metadata(leap.To, n.members.active.Roster)}
+	g, members := &gap{end: leap.To, received: n.commit}, n.members.active.Roster
+	if len(n.members.ahead) > 0 || members.Version != leap.Roster {
+		if members = leap.Members; len(members.Members) == 0 || n.storage.Required() < leapsOverChanges {
+			return
+		}
+		g.roster = &members
+	}
+	n.leaping = g
+	snapshot := &raftpb.Snapshot{Metadata: Metadata(leap.To, members)}
 	n.stepLibrary(&raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, To: new(n.id), Term: &leap.Term, Snapshot: snapshot})
 	n.flush()
 	n.leaping = nil
@@ -67,8 +81,15 @@ func (n *Node) openGap(g *gap) {
 	n.gap, n.leaptTo, n.last = g, g.end.Index, g.end
 	n.recovery.readableAt = g.end.Index
 	n.unsynced = unsynced{handedOut: n.unsynced.handedOut, released: n.unsynced.released}
+	var members []byte
+	if g.roster != nil {
+		members = g.roster.Append(nil)
+		n.members.leap(after, loggedRoster{*g.roster, g.end.Index})
+		n.meetPeers()
+		n.keeper.dropTokens()
+	}
 	n.persist(DiskJob{
-		change: func(log Log) error { return log.Leap(after, g.end.Index, g.end.Term) },
+		change: func(log Log) error { return log.Leap(after, g.end.Index, g.end.Term, string(members)) },
 		then:   func() { g.stored, n.unsynced.released = after, g.end.Index },
 	})
 }
@@ -111,6 +132,7 @@ func (n *Node) fillGap() {
 func (n *Node) handOut(committed []*raftpb.Entry) {
 	n.unsynced.handedOut = committed[len(committed)-1].GetIndex()
 	entries, changes := splitChanges(committed)
+	n.members.passChanges(changes)
 	n.apply(ApplyJob{Entries: entries, changes: changes})
 }
 
@@ -160,6 +182,7 @@ func (n *Node) fillBySnapshot(g *gap) {
 		n.apply(ApplyJob{changes: changes, responses: g.withheld[0].GetResponses()})
 	}
 	if n.MaySnapshot(meta.GetIndex()) {
+		n.members.pass(meta.GetIndex(), rosterIn(meta))
 		n.storeFill(g, func(log Log) error { return log.FillBySnapshot(meta) }, func() {
 			n.unsynced.handedOut, g.snapshot, g.askAt = max(n.unsynced.handedOut, g.received), nil, 0
 			n.apply(ApplyJob{Restore: true})

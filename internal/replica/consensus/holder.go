@@ -56,7 +56,11 @@ func (n *Node) offerLeaps() {
 	to := min(n.quorumHeld, n.held())
 	for _, id := range behind {
 		if term, err := n.storage.Term(to); err == nil && to >= n.members.active.index && to > n.peers[id].applied && !n.peers[id].behindGap {
-			n.send(id, Message{Leap: &Leap{Term: n.term, To: Position{Term: term, Index: to}, Roster: n.members.active.Version}})
+			leap := &Leap{Term: n.term, To: Position{Term: term, Index: to}, Roster: n.members.active.Version}
+			if n.storage.Required() >= leapsOverChanges {
+				leap.Members = n.members.active.Roster
+			}
+			n.send(id, Message{Leap: leap})
 		}
 	}
 }

@@ -24,7 +24,7 @@ type Log interface {
 	Sizes() wal.Sizes
 	BytesThrough(index uint64) int64
 	Gap() wal.Gap
-	Leap(after, index, term uint64) error
+	Leap(after, index, term uint64, roster string) error
 	Fill([]*raftpb.Entry) error
 	FillBySnapshot(*raftpb.SnapshotMetadata) error
 	DropAfterGap() error
@@ -141,7 +141,7 @@ func (n *Node) apply(job ApplyJob) {
 func (n *Node) Applied(job ApplyJob, at Position) {
 	if n.retired {
 		if len(job.changes) > 0 {
-			n.members.active.index = math.MaxUint64 // so that Roster names no members that the state has left behind
+			n.members.active.index, n.members.passed = math.MaxUint64, nil // so that Roster names no members that the state has left behind
 		}
 		return
 	}

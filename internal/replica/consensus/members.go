@@ -17,6 +17,7 @@ type membership struct {
 	listed []roster.Member // by the cluster file
 	active loggedRoster    // the one that Raft counts by
 	ahead  []loggedRoster  // those that the log has after it, committed or not
+	passed []loggedRoster  // those before it that the state has yet to go through, as far as they are known; only after a leap
 
 	voters []uint64 // of the active roster, ascending; those listed, while the log is empty
 	others []uint64 // ascending; every other replica that is listed, or in one of these rosters
@@ -37,8 +38,44 @@ func (m *membership) list(listed []roster.Member) {
 
 // restore starts again from a snapshot, which replaces the whole log.
 func (m *membership) restore(meta *raftpb.SnapshotMetadata) {
-	m.active, m.ahead = loggedRoster{rosterIn(meta), meta.GetIndex()}, nil
+	m.active, m.ahead, m.passed = loggedRoster{rosterIn(meta), meta.GetIndex()}, nil, nil
 	m.recount()
+}
+
+// leap goes on from the roster at the end of a gap, which begins after an index.
+func (m *membership) leap(after uint64, to loggedRoster) {
+	m.passed = append([]loggedRoster{m.active}, slices.DeleteFunc(m.ahead, func(r loggedRoster) bool { return r.index > after })...)
+	m.active, m.ahead = to, nil
+	m.recount()
+}
+
+// pass notes a roster in the gap, before the state gets there.
+func (m *membership) pass(index uint64, r roster.Roster) {
+	if n := len(m.passed); n > 0 && index > m.passed[n-1].index {
+		m.passed = append(m.passed, loggedRoster{r, index})
+	}
+}
+
+// passChanges is pass for the changes that fill the gap.
+func (m *membership) passChanges(changes []*raftpb.Entry) {
+	for _, e := range changes {
+		if n := len(m.passed); n > 0 {
+			m.pass(e.GetIndex(), rosterAfter(m.passed[n-1].Roster, e))
+		}
+	}
+}
+
+// ofState returns the roster of a state that has applied so much, or nil if a snapshot has overtaken that.
+func (m *membership) ofState(applied uint64) *roster.Roster {
+	if applied >= m.active.index {
+		return new(m.at(applied)) // a snapshot that fills a gap can bring the state past a change that is not active yet
+	}
+	for _, r := range slices.Backward(m.passed) {
+		if r.index <= applied {
+			return new(r.Roster)
+		}
+	}
+	return nil
 }
 
 // appended takes entries that replace any from the first one's index on, and reports whether one of them is a change.
@@ -59,10 +96,10 @@ func (m *membership) appended(entries []*raftpb.Entry) (changes bool) {
 // activate makes the roster of an applied entry the one that counts, and returns what Raft must be told.
 func (m *membership) activate(index uint64) []*raftpb.ConfChange {
 	if index <= m.active.index {
-		return nil // a snapshot has overtaken it
+		return nil // a snapshot or a leap has overtaken it
 	}
 	before := m.active.Roster
-	m.active, m.ahead = m.ahead[0], m.ahead[1:]
+	m.active, m.ahead, m.passed = m.ahead[0], m.ahead[1:], nil
 	m.recount()
 	return raftChanges(before, m.active.Roster)
 }

@@ -60,3 +60,30 @@ func TestARouterThatCallsARemovedMemberCannotReachItsSuccessor(t *testing.T) {
 		t.Errorf("the set is %b", m.withSuccessors(old))
 	}
 }
+
+func TestAStateHasTheRosterOfItsOwnPlaceAroundAGap(t *testing.T) {
+	numbered := func(version uint64) roster.Roster {
+		r := roster.Of([]uint64{1, 2, 3}, nil)
+		r.Version = version
+		return r
+	}
+	change := func(index uint64) []*raftpb.Entry {
+		data, err := proto.Marshal(changeTo(numbered(index)))
+		must(t, err)
+		return []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Index: &index, Data: data}}
+	}
+	m := membership{self: 1}
+	m.restore(Metadata(Position{Index: 1}, numbered(1)))
+	m.appended(change(3))
+	m.appended(change(6)) // which is never committed
+	m.leap(5, loggedRoster{numbered(18), 20})
+	m.passChanges(change(3))
+	m.passChanges(change(8))
+	m.pass(15, numbered(12))
+	m.appended(change(22))
+	for applied, want := range map[uint64]uint64{2: 1, 3: 3, 7: 3, 8: 8, 15: 12, 20: 18, 21: 18, 22: 22} {
+		if got := m.ofState(applied); got == nil || got.Version != want {
+			t.Errorf("after entry %d it has %+v, want version %d", applied, got, want)
+		}
+	}
+}

@@ -79,6 +79,7 @@ type Welcome struct{ Nonce, Term uint64 }
 type Leap struct {
 	Term, Roster uint64 // the leader's, and the version of the roster at To
 	To           Position
+	Members      roster.Roster // that roster; empty before leapsOverChanges
 }
 
 // Missed asks for the entries of a gap.
@@ -120,7 +121,10 @@ func (m Message) Append(b []byte) []byte {
 	case m.Seal != nil:
 		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Roster, m.Seal.Token)
 	case m.Leap != nil:
-		return appendUints(append(b, leapMessage), m.Leap.Term, m.Leap.Roster, m.Leap.To.Term, m.Leap.To.Index)
+		if b = appendUints(append(b, leapMessage), m.Leap.Term, m.Leap.Roster, m.Leap.To.Term, m.Leap.To.Index); len(m.Leap.Members.Members) == 0 {
+			return b
+		}
+		return m.Leap.Members.Append(b)
 	case m.Missed != nil:
 		return appendUints(append(b, missedMessage), m.Missed.After, m.Missed.Through.Term, m.Missed.Through.Index)
 	case m.Tail != nil:
@@ -187,6 +191,12 @@ func ParseMessage(b []byte) (Message, error) {
 		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Roster: r.Uint(), Token: r.Uint()}
 	case leapMessage:
 		m.Leap = &Leap{Term: r.Uint(), Roster: r.Uint(), To: Position{Term: r.Uint(), Index: r.Uint()}}
+		if r.Len() > 0 {
+			var err error
+			if m.Leap.Members, err = roster.Parse(r.Rest()); err != nil {
+				return Message{}, err
+			}
+		}
 	case missedMessage:
 		m.Missed = &Missed{After: r.Uint(), Through: Position{Term: r.Uint(), Index: r.Uint()}}
 	case tailMessage:

@@ -159,6 +159,9 @@ func New(c Config) (*Node, error) {
 		if err := n.readChanges(n.unsynced.released, g.After); err != nil {
 			return nil, err
 		}
+		if g.Roster != "" {
+			n.members.leap(g.After, loggedRoster{mustParse([]byte(g.Roster)), g.Through})
+		}
 		n.gap = &gap{end: Position{Term: g.ThroughTerm, Index: g.Through}, received: g.After, stored: g.After, askAt: electionTicks}
 		n.leaptTo, n.unsynced.released = g.Through, g.Through
 	}

@@ -22,6 +22,15 @@ type storage struct {
 	failed      error     // a read of entries that the Node has yet to apply
 }
 
+// InitialState has the members at the entry from which the library goes on, if that ends a gap.
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hard, conf, err := s.Log.InitialState()
+	if g := s.Gap(); g.Roster != "" {
+		conf = raftpb.EnsureConfState(Metadata(Position{}, mustParse([]byte(g.Roster))).GetConfState())
+	}
+	return hard, conf, err
+}
+
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if s.campaigning {
 		return s.Outline(lo, min(hi, lo+outlineEntries))

@@ -14,6 +14,7 @@ import (
 type Gap struct {
 	After, AfterTerm     uint64 // where the head ends
 	Through, ThroughTerm uint64
+	Roster               string // as Leap was given it
 }
 
 // Gap never waits for the disk.
@@ -24,7 +25,7 @@ func (l *Log) Gap() Gap {
 	if v.headEnd == 0 {
 		return Gap{}
 	}
-	g := Gap{After: v.headEnd, AfterTerm: v.manifest.snapshot.term, Through: v.base.index, ThroughTerm: v.base.term}
+	g := Gap{After: v.headEnd, AfterTerm: v.manifest.snapshot.term, Through: v.base.index, ThroughTerm: v.base.term, Roster: v.gapRoster}
 	if len(v.head) > 0 {
 		g.AfterTerm = v.head[len(v.head)-1].term
 	}
@@ -32,12 +33,14 @@ func (l *Log) Gap() Gap {
 }
 
 // Leap drops the entries after a committed one, and has the log end at a later entry that it does not hold.
-func (l *Log) Leap(after, index, term uint64) error {
+// It keeps roster until the gap closes. Builds before cluster version 10 ignore that, so Require it first, or give none.
+func (l *Log) Leap(after, index, term uint64, roster string) error {
 	return l.edit(func(c *change) error {
 		if c.headEnd != 0 || after < max(c.snapshot.index, 1) || after > l.lastIndexLocked() || index <= after {
 			return fmt.Errorf("cannot leap from entry %d to %d", after, index)
 		}
 		c.headEnd, c.base, c.commit, c.empties = after, entryID{index, term}, index, true
+		c.gapRoster = roster
 		return nil
 	})
 }

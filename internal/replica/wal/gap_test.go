@@ -16,7 +16,8 @@ func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
 	for seed := range uint64(400) {
 		r := rand.New(rand.NewPCG(seed/2, 0))
 		m, l := busyMachine(t)
-		must(t, l.Leap(head, through, 3))
+		roster := []string{"", "the members"}[seed/2%2]
+		must(t, l.Leap(head, through, 3, roster))
 		filled, last := uint64(head), uint64(through)
 		termAt := func(index uint64) uint64 { return min(2+index/(head+1), 3) }
 		for range 40 {
@@ -39,7 +40,7 @@ func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
 					must(t, l.Fill(entriesMessage(filled, 3, 1501).GetEntries()))
 				}
 			}
-			want := Gap{After: filled, AfterTerm: termAt(filled), Through: through, ThroughTerm: 3}
+			want := Gap{After: filled, AfterTerm: termAt(filled), Through: through, ThroughTerm: 3, Roster: roster}
 			if filled == through {
 				want = Gap{}
 			}
@@ -61,7 +62,7 @@ func TestALogThatGivesUpWhatFollowsItsGapIsLost(t *testing.T) {
 		"salvaged": func(l *Log) error { return l.Salvage(metaAt(10, 2), stateAt(10)) },
 	} {
 		m, l := busyMachine(t)
-		must(t, l.Leap(10, 30, 3))
+		must(t, l.Leap(10, 30, 3, "the members"))
 		appendEntries(t, l, 3, 100)
 		must(t, giveUp(l))
 		l = m.open(t)

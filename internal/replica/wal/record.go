@@ -25,6 +25,7 @@ type manifest struct {
 	seal        Seal
 	copied      uint64 // Standing.Copied
 	mileages    string // Standing.Mileages
+	gapRoster   string // Gap.Roster; void if there is no gap
 	lost        bool
 	endsSegment bool // and the next segment exists
 }
@@ -87,7 +88,9 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 		}
 		b = codec.AppendUint(b, *field)
 	}
-	if m.mileages != "" {
+	if m.headEnd != 0 && m.gapRoster != "" {
+		b = codec.AppendBytes(codec.AppendBytes(b, m.mileages), m.gapRoster)
+	} else if m.mileages != "" {
 		b = codec.AppendBytes(b, m.mileages)
 	}
 	buf.add(b)
@@ -113,8 +116,10 @@ func parseRecord(payload []byte, segment uint64, fileOffset int64) (record, erro
 			*field = r.Uint()
 		}
 	}
-	if r.Len() > 0 {
-		rec.mileages = string(r.Bytes())
+	for _, field := range []*string{&rec.mileages, &rec.gapRoster} {
+		if r.Len() > 0 {
+			*field = string(r.Bytes())
+		}
 	}
 	return rec, r.Err()
 }

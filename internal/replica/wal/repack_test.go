@@ -12,7 +12,7 @@ import (
 func mixedMachine(t *testing.T) (*machine, *Log) {
 	const head, through = 10, 30
 	m, l := busyMachine(t)
-	must(t, l.Leap(head, through, 3))
+	must(t, l.Leap(head, through, 3, "the members"))
 	for filled := uint64(head + 1); filled < through; filled++ {
 		appendEntries(t, l, 3, int(l.segmentBytes/8))
 		must(t, l.Fill(entriesMessage(filled, 3, int(l.segmentBytes/2)).GetEntries()))

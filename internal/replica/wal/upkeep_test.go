@@ -89,7 +89,7 @@ func TestALogOnAFullDiskGivesWayToASnapshotThatFits(t *testing.T) {
 func TestALogWithAGapIsFreedOnAFullDisk(t *testing.T) {
 	const head, through, entryBytes = 10, 30, 100 << 10
 	m, l := busyMachine(t)
-	must(t, l.Leap(head, through, 3))
+	must(t, l.Leap(head, through, 3, ""))
 	for filled := uint64(head + 1); filled < through; filled++ {
 		appendEntries(t, l, 3, 1501)
 		must(t, l.Fill(entriesMessage(filled, 3, entryBytes).GetEntries()))

@@ -46,7 +46,9 @@ func (p *process) noteGap(before wal.Gap, copied uint64) {
 	switch now := p.log.Gap(); {
 	case now == before:
 	case before.After == 0:
-		p.note("leap", "replica", p.id)
+		if p.note("leap", "replica", p.id); now.Roster != "" {
+			p.note("leap over a change", "replica", p.id)
+		}
 	case copied != p.log.Standing().Copied:
 		p.note("gap filled by a snapshot", "replica", p.id)
 	default:

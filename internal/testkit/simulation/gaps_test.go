@@ -125,12 +125,13 @@ func TestTailsAmongAllFaults(t *testing.T) {
 	}, "tail passed")
 }
 
-func TestAFailoverAfterAMissedMove(t *testing.T) {
-	w := newWorld(1, nil)
-	defer w.stop()
+// missAMove has a follower of three miss most of a move and some writes. It returns as another dies, and nothing that it missed arrives.
+func missAMove(w *world, finalized bool) (away *machine) {
 	w.addMachines(4)
 	w.start(3, 3)
-	w.awaitRecovery()
+	if w.awaitRecovery(); finalized {
+		w.finalize()
+	}
 	away, newcomer := w.machines[2], w.machines[3]
 	away.diskStalled++
 	w.moveFirstSeatTo(newcomer)
@@ -148,12 +149,83 @@ func TestAFailoverAfterAMissedMove(t *testing.T) {
 	voters := leader.process.node.Status().Voters
 	w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != leader && m != away && slices.Contains(voters, m.member) })].kill()
 	away.startAfter(0)
+	return away
+}
+
+func TestAFailoverAfterAMissedMove(t *testing.T) {
+	w := newWorld(1, nil)
+	defer w.stop()
+	away := missAMove(w, true)
+	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+		t.Fatal("no write succeeds")
+	}
+	away.kill()
+	away.startAfter(0)
+	if w.runFor(100 * time.Millisecond); away.process.node.Status().Roster != w.leader().process.node.Status().Roster {
+		t.Error("a restart has made the follower forget the members")
+	}
+	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+		t.Error("no write succeeds after a restart")
+	}
+	if away.process.conf == nil {
+		t.Error("the follower can take no snapshot while it fills its gap")
+	}
+	fillGaps(w)
+	w.awaitRecovery()
+}
+
+func TestAFailoverAfterAMissedMoveBeforeFinalize(t *testing.T) {
+	w := newWorld(1, nil)
+	defer w.stop()
+	missAMove(w, false)
 	var waits error
 	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
 		waits = errors.New("no write succeeds")
 	}
 	fillGaps(w)
-	knownbug.Shows(t, "a failover waits for a follower that has missed a change of members", waits)
+	knownbug.Shows(t, "before finalize, a failover waits for a follower that has missed a change of members", waits)
+}
+
+// The usual faults seldom put a change of members in a gap. Here they begin as a follower returns that has missed some.
+func TestLeapsOverChangesAmongAllFaults(t *testing.T) {
+	runSeeds(t, func(seed uint64, trace io.Writer) (Result, error) {
+		w := newWorld(seed, trace)
+		return play(seed, []*world{w}, func() {
+			size := pick(w, 3, 5)
+			w.inflightBytes = pick(w, uint64(0), 4<<10)
+			w.addMachines(size + 2)
+			w.start(size, size)
+			w.awaitRecovery()
+			w.finalize()
+			away := w.machines[int(w.leader().id)%size]
+			away.diskStalled++
+			w.wanted[(int(away.id)+w.rand.IntN(size-1))%size] = w.spare().place()
+			w.steer()
+			added := w.counts["step: add"]
+			w.runUntil(time.Second, func() bool { return w.counts["step: add"] > added }) // unless the stall is noticed first
+			away.kill()
+			away.diskStalled--
+			w.runFor(w.upTo(3 * time.Second))
+			w.fillsTake = pick(w, 100*time.Millisecond, time.Second)
+			for _, i := range w.rand.Perm(size)[:size/2] {
+				w.machines[i].kill()
+			}
+			away.startAfter(0)
+			w.runFor(w.upTo(2 * time.Second))
+			for _, m := range w.inUse() {
+				m.startAfter(w.upTo(time.Second))
+			}
+			w.keepChanging(size)
+			(&plan{world: w, kinds: faultKinds, gap: 300 * time.Millisecond, span: 2 * time.Second}).strike()
+			w.runFor(3 * time.Second)
+			w.inflightBytes = 0 // with 4 KiB, on a network that reorders, a follower may never catch up with the load
+			for _, m := range w.machines {
+				m.kill()
+			}
+			w.endFaults()
+			w.awaitRecovery()
+		})
+	}, "leap over a change", "start with a change in a gap", "gap filled by entries", "gap filled by a snapshot")
 }
 
 func TestARecoveryKeepsWhatCameBeforeAGap(t *testing.T) {

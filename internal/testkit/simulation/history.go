@@ -25,6 +25,7 @@ type history struct {
 	revision  int64 // the newest that any replica has applied
 	outcomes  map[uint64]outcome
 	leaders   map[[2]uint64]uint64 // by epoch and term
+	rosters   map[[2]uint64]uint64 // their versions, by the history's name and the index
 
 	versions   map[string][]version // by key, oldest first
 	revisionOf map[string]int64     // by value
@@ -60,7 +61,7 @@ type lease struct{ promisedUntil, endedAt time.Duration }
 
 func newHistory(w *world) history {
 	return history{
-		world: w, lastIndex: 1, revision: 1, outcomes: map[uint64]outcome{}, leaders: map[[2]uint64]uint64{},
+		world: w, lastIndex: 1, revision: 1, outcomes: map[uint64]outcome{}, leaders: map[[2]uint64]uint64{}, rosters: map[[2]uint64]uint64{},
 		versions: map[string][]version{}, revisionOf: map[string]int64{}, refused: map[string]bool{}, doubted: map[string][]string{}, leases: map[string]*lease{},
 	}
 }
@@ -83,6 +84,16 @@ func (h *history) checkStatus(id uint64, s consensus.Status) {
 		h.counts["leader elected"]++
 	} else if other != id {
 		violated("replicas %d and %d both lead term %d", other, id, s.Term)
+	}
+}
+
+// checkRoster checks the members that a replica would put in a snapshot.
+func (h *history) checkRoster(p *process) {
+	at := [2]uint64{p.node.Status().Name(), p.applied.Index}
+	if want, known := h.rosters[at]; p.conf != nil && known && p.conf.Version != want {
+		violated("entry %d left roster %d, and leaves %d on replica %d", p.applied.Index, want, p.conf.Version, p.id)
+	} else if p.conf != nil {
+		h.rosters[at] = p.conf.Version
 	}
 }
 

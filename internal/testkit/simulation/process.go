@@ -56,6 +56,9 @@ func startProcess(m *machine, log *wal.Log) {
 	if log.Gap().After != 0 {
 		p.note("start with a gap", "replica", p.id)
 	}
+	if log.Gap().Roster != "" {
+		p.note("start with a change in a gap", "replica", p.id)
+	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },
@@ -286,6 +289,7 @@ func (p *process) planApply() {
 			}
 			p.node.Applied(job.ApplyJob, p.applied)
 			p.conf = p.node.Roster()
+			p.history.checkRoster(p)
 		})
 	})
 }
