@@ -170,12 +170,16 @@ func TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown(t *testing.T) 
 			node.call("GET", otherPath+"?resourceVersion=0", "").want(t, 200)
 			all.Go(func() { node.call("GET", otherPath, "").want(t, 200) })
 			all.Go(func() { node.call("PATCH", otherPath, "{}").want(t, 200) })
+			all.Go(func() { node.call("POST", "/api/v1/nodes", "{}").want(t, 200) })
 		}
-		eventually(t, "the windows to fill", func() bool { return held.Load() >= 8 })
-		if held.Load() == 8 {
+		for range 4 {
+			all.Go(func() { node.call("PATCH", otherPath+"/status", "{}").want(t, 200) })
+		}
+		eventually(t, "the windows to fill", func() bool { return held.Load() >= 16 })
+		if held.Load() == 16 {
 			node.call("PATCH", otherPath+"/status", "{}").want(t, 429)
 		}
-		if held.Load() > 8 {
+		if held.Load() > 16 {
 			t.Errorf("it holds %d", held.Load())
 		}
 		close(quorum)
@@ -191,4 +195,34 @@ func TestTheLastGateRefusesNothing(t *testing.T) {
 		r.handler.others.Join("", 0, func(*gate.Turn) {})
 	}
 	r.client(issue(r.ca, time.Hour, "bob")).call("GET", otherPath, "").want(t, 200)
+}
+
+func TestAHungWebhookForOneSortOfWriteToNodesHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	writes := map[string]string{"/api/v1/nodes": "POST", otherPath: "PATCH", otherPath + "/status": "PATCH"}
+	for matched, method := range writes {
+		t.Run(matched, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			a := r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == matched {
+					<-r.Context().Done()
+				}
+			})
+			node := r.start(a).node()
+			for range 20 {
+				go node.call(method, matched, "{}")
+			}
+			eventually(t, "a window to fill", func() bool { return a.served.Load() >= 4 })
+			others := make(chan answer, len(writes))
+			for path, method := range writes {
+				if path != matched {
+					go func() { others <- node.call(method, path, "{}") }()
+				}
+			}
+			eventually(t, "the other writes to end", func() bool { return len(others) == 2 })
+			(<-others).want(t, 200)
+			(<-others).want(t, 200)
+		})
+	}
 }

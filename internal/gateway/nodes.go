@@ -13,12 +13,13 @@ import (
 const widestWindow = 16
 
 // nodeWindows bound the nodes' requests for Nodes. An apiserver serves those and renewals at one priority level, so while
-// the shard with the Nodes is down they would take all of its seats. A cache may still answer then, so its reads have their own window.
-type nodeWindows struct{ writes, reads, cachedReads *gate.Window }
+// the shard with the Nodes is down they would take all of its seats. What can hang while the rest does not has its own window:
+// a cache may still answer then, and a webhook may match only one sort of write.
+type nodeWindows struct{ registrations, statuses, otherWrites, reads, cachedReads *gate.Window }
 
 func newNodeWindows(apiservers int) nodeWindows {
-	most := widestWindow * apiservers
-	return nodeWindows{gate.NewWindow(most), gate.NewWindow(most), gate.NewWindow(most)}
+	window := func() *gate.Window { return gate.NewWindow(widestWindow * apiservers) }
+	return nodeWindows{window(), window(), window(), window(), window()}
 }
 
 // window returns the one that a request must enter before it is forwarded, or nil.
@@ -26,8 +27,12 @@ func (r *request) window() *gate.Window {
 	switch {
 	case !r.OfNodes || !r.caller.Node:
 		return nil
+	case r.Kind == apicall.Status:
+		return r.nodes.statuses
+	case r.method == http.MethodPost:
+		return r.nodes.registrations
 	case r.method != http.MethodGet:
-		return r.nodes.writes
+		return r.nodes.otherWrites
 	}
 	if query, _ := url.ParseQuery(r.query); query.Get("resourceVersion") != "" || r.Kind == apicall.Watch { // the apiserver also skips the pairs that do not parse
 		return r.nodes.cachedReads

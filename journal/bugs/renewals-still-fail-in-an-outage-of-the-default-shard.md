@@ -38,3 +38,4 @@ The first passed with no fix until we saw that the standard layout keeps Nodes i
 If four in a row hang, the others wait for one to end.
 
 **Limit.** In an outage each gateway leaves 12 hung requests, spread over the apiservers, and more for the first seconds. By arithmetic, over six gateways for each apiserver can still fill its 73 seats.
+[A later fix](a-hung-webhook-for-new-nodes-stops-statuses.md) made that 16 requests, and four gateways.
