@@ -173,3 +173,17 @@ func TestRenewalsThatAnAPIServerFailsAreCounted(t *testing.T) {
 		t.Errorf("the metrics lack %s", want)
 	}
 }
+
+func TestEveryRenewalEndsWhenTheOnlyAPIServerFreezes(t *testing.T) {
+	t.Parallel()
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		r := newRig(t)
+		a := r.apiserver(hold)
+		node, renewal := speaking(r.start(a).node()), make(chan answer)
+		go func() { renewal <- node.call("PUT", leasePath, "a") }()
+		eventually(t, "the renewal to arrive", func() bool { return a.served.Load() == 1 })
+		a.frozen.Lock()
+		defer a.frozen.Unlock()
+		(<-renewal).want(t, 504)
+	})
+}

@@ -10,12 +10,12 @@ import (
 
 func TestOneCallersResetsFailNobodyElse(t *testing.T) {
 	t.Parallel()
-	t.Run("Framed", func(t *testing.T) { resetsFailNobodyElse(t) })
-	t.Run("Handled", func(t *testing.T) { resetsFailNobodyElse(t, "Unusual: header") })
+	t.Run("Gets", func(t *testing.T) { resetsFailNobodyElse(t, "GET") })
+	t.Run("Framed", func(t *testing.T) { resetsFailNobodyElse(t, "PUT") }) // no gate slows renewals down
+	t.Run("Handled", func(t *testing.T) { resetsFailNobodyElse(t, "PUT", "Unusual: header") })
 }
 
-// resetsFailNobodyElse uses renewals, since no gate slows those down.
-func resetsFailNobodyElse(t *testing.T, headers ...string) {
+func resetsFailNobodyElse(t *testing.T, method string, headers ...string) {
 	t.Parallel()
 	busy, finish := context.WithCancel(t.Context())
 	defer finish()
@@ -33,7 +33,7 @@ func resetsFailNobodyElse(t *testing.T, headers ...string) {
 			all.Go(func() {
 				for range 20 {
 					ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-					hasty.do(hasty.request("PUT", leasePath, nil, headers...).WithContext(ctx))
+					hasty.do(hasty.request(method, leasePath, nil, headers...).WithContext(ctx))
 					cancel()
 				}
 			})

@@ -14,11 +14,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/poll"
 )
 
-const (
-	mostAnswerHeaderBytes = 10 << 20 // as in net/http
-	// looksInSilence is how often a Client looks at its connection in the time for which a server may ignore a ping.
-	looksInSilence = 6
-)
+const mostAnswerHeaderBytes = 10 << 20 // as in net/http
 
 // ErrUnbegun is the failure of a call that the server has said it did not begin.
 var ErrUnbegun = errors.New("the server did not begin the request")
@@ -42,8 +38,7 @@ type Client struct {
 	earlyResets    int    // calls that were reset before their answers began, and may be in the server's queue
 	lastEarlyReset uint32 // the highest of their IDs
 
-	watchdog    *time.Timer
-	silentLooks int
+	watchdog *Watchdog // which the first turn starts
 }
 
 // NewClient returns the owner for a socket that has yet to be adopted. conn is that socket, or TLS upon it.
@@ -58,12 +53,12 @@ func NewClient(conn net.Conn, socket *poll.Socket, window int, silence time.Dura
 
 // Turn is poll.Owner's.
 func (c *Client) Turn(buffer []byte) (open bool) {
+	if c.watchdog == nil {
+		c.watchdog = StartWatchdog(c.silence, c.ping, c.hangUp)
+	}
 	err := c.read(buffer, c.handle)
 	c.mu.Lock()
 	defer c.deliverAndUnlock()
-	if c.watchdog == nil {
-		c.watchdog = time.AfterFunc(c.silence/looksInSilence, c.watch)
-	}
 	if c.stalled {
 		c.stalled = false
 		for _, call := range c.calls {
@@ -84,7 +79,6 @@ func (c *Client) Closed() {
 	}
 	if c.leaving = true; c.watchdog != nil {
 		c.watchdog.Stop()
-		c.watchdog = nil
 	}
 }
 
@@ -103,20 +97,11 @@ func (c *Client) Leaving() bool {
 	return c.leaving
 }
 
-func (c *Client) watch() {
+func (c *Client) ping() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.watchdog == nil {
-		return
-	}
-	c.watchdog.Reset(c.silence / looksInSilence)
-	switch c.silentLooks++; c.silentLooks {
-	case 2:
-		queued(c.framer.WritePing(false, [8]byte{}))
-		c.out.flush()
-	case 2 + looksInSilence:
-		c.hangUp()
-	}
+	queued(c.framer.WritePing(false, [8]byte{}))
+	c.out.flush()
 }
 
 // handle ends the connection for any fault of the server's.
@@ -126,7 +111,7 @@ func (c *Client) handle(frame http2.Frame, err error) error {
 	}
 	c.mu.Lock()
 	defer c.deliverAndUnlock()
-	c.silentLooks = 0
+	c.watchdog.Heard()
 	switch f := frame.(type) {
 	case *http2.SettingsFrame:
 		if most, ok := f.Value(http2.SettingMaxConcurrentStreams); ok {

@@ -14,6 +14,7 @@ import (
 	core "k8s.io/api/core/v1"
 	"k8s.io/apiserver/pkg/authentication/user"
 
+	"example.com/keyspace.git/internal/gateway/awake"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -96,7 +97,7 @@ func (p *prober) probe(ctx context.Context) error {
 
 func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 	check := func(path string) (status int, err error) {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		ctx, cancel := awake.WithTimeout(ctx, probeTimeout)
 		defer cancel()
 		return ask(t.own, p.server.request(ctx, http.MethodGet, path, ""), nil)
 	}
@@ -115,7 +116,7 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 // belief asks the apiserver whom it takes a made-up user for, and which headers it would believe.
 // One that ignored the headers might take every caller for the gateway.
 func (p *prober) belief(ctx context.Context, t *transports) (identity.ProxyHeaders, error) {
-	ctx, cancel := context.WithTimeout(ctx, beliefTimeout)
+	ctx, cancel := awake.WithTimeout(ctx, beliefTimeout)
 	defer cancel()
 	whoAmI := p.server.request(ctx, http.MethodPost, WhoAmI, "{}")
 	identity.Standard.Name(whoAmI, probeUser)

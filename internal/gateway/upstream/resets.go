@@ -8,7 +8,9 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/poll"
 )
 
@@ -18,10 +20,27 @@ const mostEarlyResets = 100
 // A sharedConn carries several callers' requests through net/http. It has the budget of resets that h2.Call's Cancel explains.
 type sharedConn struct {
 	net.Conn
+	watchdog *h2.Watchdog
 
 	mu     sync.Mutex
 	resets int // of requests whose answers had not begun
 	passed int // of those, the ones that are known to have left the apiserver's queue
+}
+
+// share leaves the pings to net/http.
+func share(conn net.Conn, silence time.Duration) *sharedConn {
+	hangUp := func() { _ = conn.Close() } // an error means that it is closed
+	return &sharedConn{Conn: conn, watchdog: h2.StartWatchdog(silence, func() {}, hangUp)}
+}
+
+func (c *sharedConn) Read(p []byte) (int, error) {
+	defer c.watchdog.Heard()
+	return c.Conn.Read(p)
+}
+
+func (c *sharedConn) Close() error {
+	c.watchdog.Stop()
+	return c.Conn.Close()
 }
 
 func (c *sharedConn) mayReset() bool {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/awake"
 	"example.com/keyspace.git/internal/gateway/debt"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
@@ -105,16 +106,16 @@ func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error)
 
 // connect leaves a socket that a loop could adopt.
 func (s *Server) connect(ctx context.Context, config *tls.Config) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := awake.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", s.address)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	conn := tls.Client(&poll.Socket{Conn: tcp}, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = tcp.Close() // nothing was sent
-		return nil, err
+		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return conn, nil
 }

@@ -73,19 +73,22 @@ func newPools(config *tls.Config, s *Server) *pools {
 	for kind := range s.loops {
 		p.relays[kind].dial = func() (*h2.Client, error) { return s.dialClient(two, kind) }
 	}
-	dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) {
-		conn, err := s.dialTwo(ctx, two)
-		if err == nil {
-			socketOf(conn).Conn = &sharedConn{Conn: socketOf(conn).Conn}
-		}
-		return conn, err
-	}
 	for kind, way := range ways {
+		dialTwo := func(ctx context.Context, _, _ string) (net.Conn, error) {
+			conn, err := s.dialTwo(ctx, two)
+			if err == nil {
+				socketOf(conn).Conn = share(socketOf(conn).Conn, way.silence)
+			}
+			return conn, err
+		}
 		// Idle connections are left for the apiserver to close. With an IdleConnTimeout, net/http can miscount them, and would never dial again.
 		p.shared[kind] = sharing{&http.Transport{
 			DialTLSContext: dialTwo, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxConnsPerHost: 1, // of those with a stream to spare. Otherwise each request that finds none would dial
-			HTTP2:           &http.HTTP2Config{MaxReceiveBufferPerStream: way.window, SendPingTimeout: way.silence / 3, PingTimeout: way.silence},
+			HTTP2: &http.HTTP2Config{
+				MaxReceiveBufferPerStream: way.window, SendPingTimeout: way.silence / h2.LooksInSilence,
+				PingTimeout: time.Hour, // the sharedConn's watchdog comes first
+			},
 		}}
 	}
 	return p
