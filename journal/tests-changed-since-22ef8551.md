@@ -7,7 +7,7 @@ A reader who wrote none of the changes read those to every test file that had lo
 | Test | Change | Verdict |
 |---|---|---|
 | `TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere` | 0d5f92b6 has it wait for the search before its fault | **Weaker.** Without the wait, its keep-alive timed out in 3 runs of 5. The old assertion conflicts with [a fix](bugs/a-lease-outlives-an-unlisted-part.md), so it is not back. `TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere` checks less: the home renews the lease, and confirms once the shard returns |
-| `TestOneCallersResetsFailNobodyElse` | 3d59f877 cancels puts in place of gets | **Not restored.** With gets back, the renewal got 504 in 1 run of 5. With six copies on three cores and the race detector, gets failed 2 of 25, and today's two cases 3 and 5. The cause is not known. A guess: a late probe makes the apiserver count as silent |
+| `TestOneCallersResetsFailNobodyElse` | 3d59f877 cancels puts in place of gets | **Restored.** With gets back, the renewal got 504 in 1 run of 5. With six copies on three cores and the race detector, gets failed 2 of 25, and the other two cases 3 and 5. That was [a bug](bugs/a-starved-gateway-blames-its-apiservers.md) |
 | `TestARemovedMachineThatReachesNoOtherServesNoDeniedKey` | Its supervisor no longer woke | It now wakes after the rest. Passed 3 of 3 |
 | `TestARevokeThatMissesAShardTimesOutAndCanBeRepeated`, `TestEventShardDown` | A Revoke is whole or refused | As strict from `finalize` on. `TestARevokeThatTimesOutIsWholeBeforeFinalize` marks the partial Revoke before that |
 | `TestASecondFailoverDoesNotWaitForAGapToFill` | It finalizes first, and asserts | Stricter from `finalize` on. Without that, 6 seeds of 6 fail, which `TestASecondFailoverBeforeFinalize` marks |

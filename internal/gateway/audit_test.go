@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -80,4 +81,47 @@ func TestNoAPIServerVouchesForTheAuditPolicyOfAnother(t *testing.T) {
 	}
 	overloaded.Store(false)
 	eventually(t, "a write to be cleared", clears)
+}
+
+func TestManyNamespacesAreTestedByOneCount(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		namespaces   int
+		logged       string
+		othersLogged int64 // between two readings of the metrics
+	}{
+		"a true copy":                {60, "", 0},
+		"a true copy, amid others":   {60, "", 20},
+		"a copy that lacks one rule": {4, "n2", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			book, r := new(rulebook), newRig(t)
+			var namespaces, items []string
+			for i := range c.namespaces {
+				namespaces, items = append(namespaces, fmt.Sprint("n", i)), append(items, fmt.Sprintf(`{"metadata": {"name": "n%d"}}`, i))
+			}
+			var logged, unlogged atomic.Int64
+			r.start(r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+				if strings.Contains(r.URL.Path, "/events") {
+					map[bool]*atomic.Int64{true: &logged, false: &unlogged}[strings.Contains(r.URL.Path, "/"+c.logged+"/")].Add(1)
+					w.WriteHeader(http.StatusUnsupportedMediaType)
+				} else if r.RequestURI == "/api/v1/namespaces" {
+					fmt.Fprintf(w, `{"metadata": {"resourceVersion": "9"}, "items": [%s]}`, strings.Join(items, ","))
+				} else if book.serve(w, r); r.URL.Path == "/metrics" {
+					const series = "apiserver_audit_level_total{level=%q} %d\n"
+					fmt.Fprintf(w, series+series, "Metadata", logged.Add(c.othersLogged), "None", unlogged.Add(1))
+				}
+			}))
+			policy := filepath.Join(t.TempDir(), "policy")
+			r.write(policy, []byte(`{"apiVersion": "audit.k8s.io/v1", "kind": "Policy", "rules": [{"level": "None"}]}`))
+			clearsIn := r.clearingIn(book, policy)
+			eventually(t, "every namespace that is not logged to be cleared", func() bool {
+				forwarded := slices.DeleteFunc(slices.Clone(namespaces), clearsIn)
+				if c.logged != "" && !slices.Contains(forwarded, c.logged) {
+					t.Fatal("a write that is logged was cleared")
+				}
+				return !slices.ContainsFunc(forwarded, func(namespace string) bool { return namespace != c.logged })
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -14,14 +15,18 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
-// A rulebook answers the questions by which writes are cleared. Its watches never have news.
+const webhookForAll = `{"metadata": {"name": "all", "resourceVersion": "9"}, "webhooks": [{"rules": [{"operations": ["*"], "apiGroups": ["*"], "resources": ["*"]}]}]}`
+
+// A rulebook answers the questions by which writes are cleared. Its watches have no news but the webhook.
 type rulebook struct {
 	cutOff    atomic.Bool // from the store
 	down      atomic.Bool // the shard with the rules is
 	restored  atomic.Bool // to before the namespace was made
 	encrypted atomic.Bool // since a reload
+	webhook   atomic.Bool // for all writes has been added. No cache has it while the rules are out of reach
 }
 
 func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
@@ -37,9 +42,14 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 	case strings.HasSuffix(path, "/subjectaccessreviews"):
 		fmt.Fprint(w, `{"status": {"allowed": true}}`)
 	case r.URL.Query().Has("watch"):
+		if b.webhook.Load() && !b.down.Load() && strings.HasSuffix(path, "/validatingwebhookconfigurations") {
+			fmt.Fprint(w, `{"type": "ADDED", "object": `+webhookForAll+`}`)
+		}
 		time.Sleep(time.Second)
 	case (b.cutOff.Load() || b.down.Load()) && r.URL.Query().Get("resourceVersion") != "0":
 		<-r.Context().Done()
+	case b.webhook.Load() && !b.down.Load() && strings.HasSuffix(path, "/validatingwebhookconfigurations"):
+		fmt.Fprint(w, `{"metadata": {"resourceVersion": "9"}, "items": [`+webhookForAll+`]}`)
 	case b.restored.Load():
 		fmt.Fprint(w, `{"metadata": {"resourceVersion": "3"}}`)
 	default:
@@ -58,12 +68,17 @@ func (b *rulebook) unanswered(context.Context, string) bool { return b.down.Load
 
 // clearing starts a clearance for Events, and returns whether it clears one in the rulebook's namespace.
 func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
+	clearsIn := r.clearingIn(book, auditPolicy)
+	return func() bool { return clearsIn("shop") }
+}
+
+func (r *rig) clearingIn(book *rulebook, auditPolicy string) func(namespace string) bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
 		Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
 		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
-	return func() bool {
-		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, "shop", "")
+	return func(namespace string) bool {
+		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")
 	}
 }
 
@@ -80,6 +95,30 @@ func TestTheLastRulesHoldWhileTheirShardIsDown(t *testing.T) {
 	book.cutOff.Store(true)
 	book.down.Store(false)
 	eventually(t, "none to be cleared once only the apiserver lacks the rules", func() bool { return !clears() })
+}
+
+// To a gateway that is cut off along with its apiserver, the rules' shard is down. The other side goes on changing them.
+func TestAWebhookThatIsAddedBeyondAPartitionStopsDirectWrites(t *testing.T) {
+	t.Parallel()
+	ours, theirs := new(rulebook), new(rulebook)
+	cutOffClears, otherClears := before(t, ours.serve).clearing(ours, clearance.None), before(t, theirs.serve).clearing(theirs, clearance.None)
+	eventually(t, "both gateways to clear a write", func() bool { return cutOffClears() && otherClears() })
+	ours.down.Store(true)
+	ours.webhook.Store(true)
+	theirs.webhook.Store(true)
+	time.Sleep(clearance.Freshness)
+	if otherClears() {
+		t.Error("the gateway that has the webhook clears a write")
+	}
+	var symptom error
+	for end := time.Now().Add(patience); symptom == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if cutOffClears() {
+			symptom = errors.New("a write is cleared past the webhook")
+		}
+	}
+	knownbug.Shows(t, "a partition passes for an outage of the rules", symptom)
+	ours.down.Store(false)
+	eventually(t, "none to be cleared once the partition has healed", func() bool { return !cutOffClears() })
 }
 
 func TestTheLastRulesOutlastTheAPIServersCaches(t *testing.T) {

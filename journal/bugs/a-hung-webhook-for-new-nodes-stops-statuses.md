@@ -8,7 +8,8 @@
 
 We did not make the window narrow only while the shard is down. A request that waits for a webhook holds a seat at `node-high` too, so enough of them would shut out forwarded renewals.
 
-**Tests.** `TestAHungWebhookForOneSortOfWriteToNodesHoldsUpNoOther`, whose three cases failed before. `TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown` had a status refused behind other patches.
+**Tests.** `TestAHungWebhookForOneSortOfWriteToNodesHoldsUpNoOther`, whose three cases failed before. In the tester's case, none of 200 statuses failed, and the nodes still took 40 s to join.
+`TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown` had a status refused behind other patches.
 It now fills the windows of statuses and registrations too, and has a status refused behind statuses.
 
 **Cost.** In an outage, kubelets' requests fill four windows of a gateway and no longer three. That is 16 of an apiserver's 73 seats, so by arithmetic it bears four gateways and no longer six.

@@ -23,4 +23,4 @@ Those four were reasoned, not built.
 **Tests.** Three cases of `TestDirectChecksTheOperatorsWord`. `ACopyLacksARuleThatNamesANode` is the expected failure, and shows every time.
 
 **Cost.** Only where the apiservers have a policy: a namespace's first Events are forwarded, which took 0.3 and 1.1 s in the test. With n active namespaces the last waits at least n seconds.
-Each count reads the apiserver's metrics twice or more.
+[A later fix](an-apiservers-restart-has-events-forwarded.md) tests many at once. Each count reads the apiserver's metrics twice or more.

@@ -6,10 +6,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"k8s.io/apiserver/pkg/authentication/user"
+)
+
+const (
+	mostWanted          = 256
+	mostFeignedTogether = 1024
 )
 
 var errUntested = errors.New("its audit policy has not been tested yet")
@@ -48,8 +52,9 @@ type auditPolicy struct {
 	loaded string // as in plugins
 	exists bool
 	tests  sync.Map // of auditTest, by scope
-	// wanted is the next scope to test. The first write to find it empty fills it, so a flood's scope soon has its turn.
-	wanted atomic.Pointer[scope]
+	// wanted has the scopes of the first writes since the last test that lacked one. So a flood's scope soon has its turn.
+	wanted chan scope
+	noise  int // how many requests were logged during the last test of several scopes. Only testTogether uses it
 }
 
 // An auditTest has no error if the apiserver logs no write of a scope.
@@ -71,10 +76,23 @@ func (p *auditPolicy) lastTest(s scope) auditTest {
 // skips reports whether the policy is known to log no write of a scope. If that needs a test, it asks for one.
 func (p *auditPolicy) skips(s scope) bool {
 	last := p.lastTest(s)
-	if last.due() && p.wanted.Load() == nil {
-		p.wanted.Store(&scope{s.op, strings.Clone(s.namespace), s.groups})
+	if last.due() && len(p.wanted) < mostWanted {
+		select {
+		case p.wanted <- scope{s.op, strings.Clone(s.namespace), s.groups}:
+		default:
+		}
 	}
 	return last.err == nil
+}
+
+// takeWanted returns each scope once. Only one goroutine may call it.
+func (p *auditPolicy) takeWanted() (scopes []scope) {
+	for range len(p.wanted) {
+		if s := <-p.wanted; !slices.Contains(scopes, s) {
+			scopes = append(scopes, s)
+		}
+	}
+	return scopes
 }
 
 // fault says why the policy may log an op that the gateway's copy does not.
@@ -95,6 +113,32 @@ func (p *auditPolicy) fault(op Op, files *rules) error {
 func (i *inspector) mayLog(op Op, node user.Info, namespace string) bool {
 	p := i.policy.Load()
 	return i.server.Ready() && (p == nil || p.exists && !p.skips(scopeOf(op, node, namespace)))
+}
+
+func (i *inspector) testWanted(ctx context.Context) {
+	p := i.policy.Load()
+	if wanted := p.takeWanted(); len(wanted) > 0 {
+		i.testTogether(ctx, p, wanted)
+		i.testPolicy(ctx, wanted[0])
+		p.takeWanted() // most of which have just been tested
+	}
+}
+
+// testTogether passes many untested scopes by one count, or none: if fewer requests are logged than it feigns of each, no scope's are.
+// Those must outnumber others' logged requests, so it takes fewer scopes at a busy apiserver. Only testPolicy can tell which scope is logged.
+func (i *inspector) testTogether(ctx context.Context, p *auditPolicy, wanted []scope) {
+	scopes := slices.DeleteFunc(slices.Clone(wanted), func(s scope) bool { return !errors.Is(p.lastTest(s).err, errUntested) })
+	each := max(fewestFeigned, 2*p.noise)
+	if scopes = scopes[:min(len(scopes), mostFeignedTogether/each)]; len(scopes) < 2 {
+		p.noise -= p.noise / 4 // so that it tries again
+		return
+	}
+	var err error
+	if p.noise, err = i.loggedAmong(ctx, each, scopes); err == nil && p.noise < each {
+		for _, s := range scopes {
+			p.tests.Store(s, auditTest{})
+		}
+	}
 }
 
 // testPolicy does nothing unless a test is due.

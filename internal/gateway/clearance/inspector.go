@@ -100,7 +100,7 @@ func (i *inspector) follow(ctx context.Context) error {
 		return first.err
 	}
 	if p := i.policy.Load(); p == nil || p.loaded != first.loaded {
-		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.hasPolicy()})
+		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.hasPolicy(), wanted: make(chan scope, mostWanted)})
 	}
 	probes.Go(func() { end(i.keepReadingPlugins(ctx, first)) })
 	probes.Go(func() { i.keepCounting(ctx, first) })

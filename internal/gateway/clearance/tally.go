@@ -84,10 +84,7 @@ func (i *inspector) keepCounting(ctx context.Context, first plugins) {
 				i.testPolicy(ctx, scope{op: op})
 			}
 		}
-		if wanted := &i.policy.Load().wanted; wanted.Load() != nil {
-			i.testPolicy(ctx, *wanted.Load())
-			wanted.Store(nil)
-		}
+		i.testWanted(ctx)
 	}
 }
 
@@ -123,7 +120,7 @@ func (i *inspector) count(ctx context.Context, s scope, objection ObjectionError
 	var inFavor, against streak
 	for n := fewestFeigned; n <= mostFeigned && last.err == nil; n *= 4 {
 		began := readAt
-		if err := i.feign(ctx, s, n); err != nil {
+		if err := i.feign(ctx, n, s); err != nil {
 			return err
 		}
 		if holds, fails := recount(n); fails {
@@ -154,18 +151,34 @@ func (s *streak) add(agrees bool) (enough bool) {
 	return *s == leastContrasts
 }
 
-// feign makes up another node for each request, so that no cache answers in a webhook's place.
-func (i *inspector) feign(ctx context.Context, s scope, n int) error {
-	op, root := s.op, "/api"
-	if group := op.API().Group; group != "" {
-		root = "/apis/" + group
+// loggedAmong feigns n requests of each scope, and returns how many requests of anybody's were logged meanwhile.
+func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int, error) {
+	before := i.readPlugins(ctx)
+	if before.err != nil {
+		return 0, before.err
 	}
+	if err := i.feign(ctx, n, scopes...); err != nil {
+		return 0, err
+	}
+	after := i.readPlugins(ctx)
+	if after.loaded != before.loaded {
+		return 0, cmp.Or(after.err, errReloaded)
+	}
+	return int(after.logged - before.logged), after.err
+}
+
+// feign sends n requests of each scope. It makes up another node for each, so that no cache answers in a webhook's place.
+func (i *inspector) feign(ctx context.Context, n int, scopes ...scope) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(max(feignedAtOnce, n/8))
-	for range n {
+	for _, s := range slices.Repeat(scopes, n) {
 		all.Go(func() error {
+			op, root := s.op, "/api"
+			if group := op.API().Group; group != "" {
+				root = "/apis/" + group
+			}
 			node, namespace, name := s.example()
 			return i.server.Feign(ctx, node, ops[op].method, path.Join(root, "v1/namespaces", namespace, string(op.Resource()), name))
 		})

@@ -1,0 +1,16 @@
+# A partition passes for an outage of the rules
+
+**Open.** No gateway can fix it and keep renewals going.
+
+**Found by** a review of [the fix for an outage of the rules](an-outage-of-the-rules-fails-renewals.md). A gateway and all its apiservers are cut off from the rules' shard, and a webhook is added on the other side. The gateway goes on writing past it.
+
+**Why no fix exists.** Take two runs. In one the shard's replicas are paused. In the other they are cut off from everything that the gateway reaches, and commit a webhook.
+The gateway and its apiservers get the same messages in both, so they act alike. Renewals are promised to succeed in the first, so they succeed in the second.
+
+| In both runs, the gateway could | Result |
+|---|---|
+| Refuse the writes | Every node is declared dead in an outage of the default shard |
+| Forward them | Its apiservers have the same old rules, and store the same writes. Each costs them about 30 times the CPU |
+| **Write directly by the apiservers' last rules** | Chosen |
+
+**Test.** `TestAWebhookThatIsAddedBeyondAPartitionStopsDirectWrites` is the expected failure, with mock apiservers. It also checks that the webhook counts once the partition has healed.
