@@ -286,7 +286,8 @@ func TestASplitWhoseEndTheCatalogForgotIsFinishedAgain(t *testing.T) {
 }
 
 // forgetASplit recovers the catalog from c, which has missed a whole split. b is wiped, and a is off.
-func forgetASplit(t *testing.T) (_ *fleet, _ *clientv3.Client, onC string) {
+// It also misses any more splits, each a prefix and a name.
+func forgetASplit(t *testing.T, more ...[]string) (_ *fleet, _ *clientv3.Client, onC string) {
 	f, client := foundThree(t, "default")
 	put(t, client, sales+"a", "old")
 	f.change("check")
@@ -295,6 +296,10 @@ func forgetASplit(t *testing.T) (_ *fleet, _ *clientv3.Client, onC string) {
 	f.add("d")
 	f.change("replace-machine", "c", "d")
 	f.change("split", sales, "sales")
+	for _, split := range more {
+		f.change("split", split[0], split[1], "--no-kubernetes")
+		put(t, client, split[0]+"a", "v")
+	}
 	put(t, client, sales+"a", "new")
 	put(t, client, "key", "v")
 	f.change("check")
@@ -334,4 +339,27 @@ func TestANewShardRunsNoLogOfASplitThatARecoveryUndid(t *testing.T) {
 	refused(t, f.Cluster, "the log of an earlier shard", "split", sales, "sales", "--dir", onC)
 	run(t, f.Cluster, "split", sales, "shop", "--dir", onC)
 	expect(t, client, sales+"a", "old")
+}
+
+func TestTwoSplitsOfOneShardThatTheCatalogForgotAreRecalled(t *testing.T) {
+	t.Parallel()
+	const shop = "/registry/shop.example.com/"
+	f, client, onC := forgetASplit(t, []string{shop, "shop"}, []string{shop + "carts/", "carts"})
+	f.awaitTheRecoveredFileOnA()
+	f.recoverOnC("--shard", "default")
+	split := func(args ...string) []string {
+		return append([]string{"split", "--no-kubernetes", "--dir", onC}, args...)
+	}
+	refused(t, f.Cluster, "was split off with the prefix "+sales, split(shop, "sales")...)
+	refused(t, f.Cluster, "first repeat the split of shop", split(shop+"carts/", "carts")...)
+	run(t, f.Cluster, split(shop, "shop", "--replicas", "1")...) // as for a shard that has grown since
+	run(t, f.Cluster, split(sales, "sales")...)
+	expect(t, client, "key", "v")
+	f.recoverOnC("--shard", "sales")
+	expect(t, client, sales+"a", "new")
+	f.recoverOnC("--shard", "shop")
+	run(t, f.Cluster, split(shop+"carts/", "carts")...)
+	f.recoverOnC("--shard", "carts")
+	expect(t, client, shop+"a", "v")
+	expect(t, client, shop+"carts/a", "v")
 }

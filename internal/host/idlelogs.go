@@ -28,7 +28,7 @@ func (s *site) logsOf(group string) (logs []adminapi.IdleLog, err error) {
 		for _, entry := range slices.DeleteFunc(entries, isDropped) {
 			folder := filepath.Join(root, entry.Name())
 			if owner, _ := s.ownerOf(folder); owner.Replica != 0 && owner.Shard == group && !strings.HasPrefix(entry.Name(), keptPrefix) {
-				logs = append(logs, adminapi.IdleLog{Folder: folder, Member: owner.Replica})
+				logs = append(logs, adminapi.IdleLog{Folder: folder, Member: owner.Replica, Split: splitLabelIn(folder)})
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func (l *Local) changeTo(ctx context.Context, next *site, missed bool) error {
 	if err := next.setAsideLeavers(oldCopies); err != nil {
 		return err
 	}
-	if err := next.setAsideEditions(&l.site); err != nil {
+	if err := cmp.Or(next.setAsideEditions(&l.site), next.labelForgottenSplits(&l.site)); err != nil {
 		return err
 	}
 	if err := errors.Join(next.bringBackStripes(), next.bringBackMembers(&l.site)); err != nil {

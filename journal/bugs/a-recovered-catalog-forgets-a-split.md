@@ -12,7 +12,7 @@
 **Not chosen.** To add the shard as copying would found an empty replica beside each log. To let any file add a shard whose split is done would drop the check against stranded keys, so the catalog has a request for it.
 A machine could set an abandoned log aside by itself, but that has writes which the recovery lost, and the operator should hear of them.
 
-**Left,** by reading. The old shard must have given up just that prefix, and a log of the new one must be left. So two forgotten splits of one shard still need a restore.
+**Left,** by reading. A log of the new shard must be left. [Two forgotten splits of one shard](two-forgotten-splits.md) were mended later.
 
 **Tests.** `TestASplitThatTheCatalogForgotIsRecalled`, `TestANewShardRunsNoLogOfASplitThatARecoveryUndid`. Both failed without the fix.
 

@@ -141,26 +141,21 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
 	latest, inForce := latestOfAll(ctx, client)
 	epoch = max(epoch, latest+1)
-	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/begin-empty?epoch=", epoch), nil, nil); err != nil {
+	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprintf("/begin-empty?epoch=%d&version=%d", epoch, inForce), nil, nil); err != nil {
 		return err
 	}
 	say("restarting %s with no keys", shard.Name)
-	if err := awaitRecovery(ctx, client, shard, say); err != nil {
-		return err
-	}
-	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/version?to=", inForce), nil, nil); err != nil {
-		say("%s has yet to take cluster version %d, so run `keyspace finalize`: %v", shard.Name, inForce, err)
-	}
-	return nil
+	return awaitRecovery(ctx, client, shard, say)
 }
 
-// latestOfAll returns the highest epoch and cluster version of any replica in the cluster that answers.
+// latestOfAll returns the highest epoch and cluster version of any replica in the cluster that answers, or the catalog's version if that is higher.
 func latestOfAll(ctx context.Context, client *adminapi.Client) (epoch uint64, inForce version.Number) {
 	var asking sync.WaitGroup
 	groups := make([][]*replica.Status, len(client.Cluster.Shards))
 	for i, group := range client.Cluster.Shards {
 		asking.Go(func() { groups[i] = survey(ctx, client, group) })
 	}
+	inForce = client.Catalog().Latest(ctx).State.Finalized
 	asking.Wait()
 	for _, s := range slices.Concat(groups...) {
 		if s != nil {

@@ -13,9 +13,16 @@ import (
 
 // An IdleLog is a replica's log that a machine has, and does not run.
 type IdleLog struct {
-	Folder  string `json:"folder"`
-	Member  uint64 `json:"member"`
-	Machine string `json:"-"` // LatestIdleLogs sets it
+	Folder  string      `json:"folder"`
+	Member  uint64      `json:"member"`
+	Machine string      `json:"-"`               // LatestIdleLogs sets it
+	Split   *SplitLabel `json:"split,omitempty"` // nil unless the machine ran it until it took a file without its shard
+}
+
+// A SplitLabel says how a log's shard was split off, since a recovered catalog has forgotten that.
+type SplitLabel struct {
+	Prefix string   `json:"prefix"`
+	After  []string `json:"after,omitempty"` // the shards whose splits came first, and decided which keys this one took, or from whom
 }
 
 // IdleLogs asks a supervisor for those of a group. One of the last release cannot tell of any.

@@ -90,6 +90,12 @@ func (c *Client) OwnsJust(ctx context.Context, shard *topology.Shard, keys shard
 	return err == nil && access.Owned != nil && access.Owned.Includes(keys) && keys.Includes(*access.Owned), err
 }
 
+// OwnsAny reports whether a shard has yet to give up some of the keys.
+func (c *Client) OwnsAny(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) (bool, error) {
+	access, err := c.leadersAccess(ctx, shard)
+	return err == nil && (access.Owned == nil || slices.ContainsFunc(keys.Ranges, access.Owned.Overlaps)), err
+}
+
 // Serves reports whether a shard owns some keys and has no fence, so that no split can have opened another shard for them.
 func (c *Client) Serves(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) bool {
 	_, s, err := c.AwaitLeader(ctx, shard, func(s *replica.Status) bool { return s.Role == replica.RoleLeader && s.Healthy })

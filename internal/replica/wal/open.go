@@ -66,10 +66,10 @@ func Found(fs disk.FS, path string, id Identity, voters []uint64, writeState fun
 	if err != nil {
 		return err
 	}
-	return dir.createLog(m, nil)
+	return dir.createLog(m, m.leastFormat(), nil)
 }
 
-// Refound is Found for an open log that holds nothing, in the given history. This Log must then be closed.
+// Refound is Found for an open log that holds nothing, in the given history. It keeps what Require has asked for. This Log must then be closed.
 func (l *Log) Refound(h History, voters []uint64, writeState func(io.Writer) error) error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
@@ -84,7 +84,7 @@ func (l *Log) Refound(h History, voters []uint64, writeState func(io.Writer) err
 		return err
 	}
 	m.lineage.History, m.firstWrite = h, l.tail.nextWrite
-	return l.replace(m, nil, false)
+	return l.replaceIn(max(m.leastFormat(), l.format.Load()), m, nil, false)
 }
 
 // writeFirstSnapshot returns the manifest of a log that holds only that snapshot.
@@ -274,6 +274,10 @@ func (l *Log) startAfresh(h History) error {
 
 // replace voids all writes with one that comes after m.firstWrite. Its segment takes the highest number, so that the switch is atomic.
 func (l *Log) replace(m manifest, entries []*raftpb.Entry, proven bool) error {
+	return l.replaceIn(m.leastFormat(), m, entries, proven)
+}
+
+func (l *Log) replaceIn(format uint64, m manifest, entries []*raftpb.Entry, proven bool) error {
 	numbers, err := l.dir.numbers(segmentSuffix)
 	if err != nil {
 		return err
@@ -284,7 +288,7 @@ func (l *Log) replace(m manifest, entries []*raftpb.Entry, proven bool) error {
 	}
 	// Past the witness too, so that a copy of the old log will be behind it.
 	m.run, m.firstWrite = l.run, slices.Max(append(numbers, seen.Write, m.firstWrite))+1
-	if err := l.dir.createLog(m, entries); err != nil {
+	if err := l.dir.createLog(m, format, entries); err != nil {
 		return err
 	}
 	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run, History: m.lineage.History, Proven: proven})

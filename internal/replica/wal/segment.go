@@ -23,12 +23,12 @@ func (d directory) createSegment(number, version uint64, sectors []byte) error {
 }
 
 // createLog publishes a segment whose one write voids all earlier ones.
-func (d directory) createLog(m manifest, entries []*raftpb.Entry) error {
+func (d directory) createLog(m manifest, format uint64, entries []*raftpb.Entry) error {
 	var buf sectorBuffer
 	m.last, m.headEnd = 0, 0
 	encodeRecord(&buf, m, entries, m.firstWrite, headerBytes, nil)
 	buf.finish(m.firstWrite, headerBytes)
-	return d.createSegment(m.firstWrite, m.leastFormat(), buf.sectors)
+	return d.createSegment(m.firstWrite, format, buf.sectors)
 }
 
 // A tail is what follows a segment's complete writes, from harmless to fatal.
