@@ -18,7 +18,11 @@ The first write after a count chooses the next, so a flood's namespace soon has 
 | A count for each object | Each Event has a new name |
 | Forward whenever there is a policy | Safe, but the manual promises direct writes beside a policy that leaves them out |
 
-Those four were reasoned, not built.
+The first three were reasoned. A checker then asked for the fourth: forward whenever the copy cannot be shown to be right. No count shows that for all names, so it means any apiserver that has a policy.
+We built it, as one line in `inspector.mayLog`. Beside a true copy, `TestDirectChecksTheOperatorsWord` then waited two minutes in vain for a direct Event and renewal. The other tests of direct writes with a real apiserver passed.
+
+We took it out. It ends direct writes in every audited cluster that follows the manual, to protect one that does not. A forwarded write costs about 30 times the CPU,
+so an upgrade would overload apiservers that were sized for direct writes, and put their renewals at risk.
 
 **Tests.** Three cases of `TestDirectChecksTheOperatorsWord`. `ACopyLacksARuleThatNamesANode` is the expected failure, and shows every time.
 
