@@ -202,6 +202,7 @@ func TestARecoveryServesNothingThatTheCallersFileDenies(t *testing.T) {
 	f.stop("c")
 	f.edit("\nmachines:\n", "\nadmission: {rules: [{prefix: /secret/, deny: true}]}\nmachines:\n")
 	f.push(f.file())
+	f.waitUntil("a to have the denial", func() bool { return f.fileOn("a").Generation == f.file().Generation })
 	write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
 	f.loseAAndB()
 	refused(t, f.Cluster, "lacks a denial", "recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)

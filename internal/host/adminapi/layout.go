@@ -71,6 +71,9 @@ func (c *Client) checkNoSplit(ctx context.Context) error {
 		case shard.Split == topology.Copying && c.restingSplit != nil && c.Catalog().Latest(ctx).State.Operation.ID == c.restingSplit.ID:
 		case shard.Split == topology.Copying:
 			return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
+		case known == nil && shard.IsSpare(): // it serves no key
+		case known == nil && shard.Whole != nil:
+			return fmt.Errorf("the stripes of %s changed while this command ran: run it again", shard.Whole.Name)
 		case known == nil || known.Split != shard.Split:
 			return fmt.Errorf("the shard %s was split off while this command ran: run it again", shard.Name)
 		}
