@@ -34,6 +34,26 @@ Any design that lets an exclusion end without a skip must also replace the rule 
 **The test depended on the machine's disk.** Its switch added 1.7 s to each real sync, so a disk that took 0.3 s itself put the stripe into the open case. The switch now makes a sync take 1.7 s in all.
 The test and its limits are unchanged. With real syncs of 0.6 s it failed in 1 run of 1 before, and passes in 2 of 2. It still fails if the stripe does not report between commits.
 
-**Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestASlowStripeGoesOnReportingUnlessItsCommitsStayLate`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
+**Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. It also marks the delay of gets as a known bug. The tests of the reports went with the reports.
 
 **Cost.** Linearizable gets of all keys wait some seconds for such a stripe. If it then hangs, it is excluded after 3.5 s and not 1.5. Its first writes after it turns slow may still be skipped.
+
+## With permits (still open)
+
+[Permits](../permits-and-the-floor.md) have since replaced exclusions and the repeated reports. A get now waits up to 5.5 s for a write that was given up, or 0.5 s once its stripe has run nothing for 2.3 s.
+It then costs a floor, which skips everybody's writes of that age. So one limit trades the gets' delay against the stripe's writes.
+
+Both limits were tried, in one run each on two cores. One of two stripes had slow syncs, under the fault tests' load of 20 calls a second. One client got a key of the other stripe, and one put a key of the slow one each second, waiting 10 s.
+In the second 20 s, another also gave up a put each second.
+
+| Sync | Limits | Patient puts stored, in each 20 s | Slowest get |
+|---|---|---|---|
+| 1.7 s | As they are | 20 of 20, 20 of 20 | 5.1 s |
+| 1.7 s | A get waits 0.5 s | 0 of 20, 0 of 21 | 1.5 s |
+| 2.5 s | As they are | 0 of 20, 0 of 20 | 9.8 s |
+| 2.5 s | A stripe counts as stopped after 5 s | 12 of 20, 20 of 20 | 9.9 s |
+
+Neither was kept. The first starves the stripe. The second mends only its writes, and by reading it lets a stripe that hangs hold all gets for twice as long.
+
+Skipping only the writes that were given up is still the likely fix, and is still not built. To skip whole entries would not do, since a slow stripe gathers many clients' writes into each.
+So routers must name single commands, the ordering group and every stripe must keep those names as they keep floors, and a recovery and a change of stripes must honour them.
