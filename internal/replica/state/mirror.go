@@ -28,6 +28,7 @@ const (
 type mirroring struct {
 	edition      shardapi.Edition
 	place        shardapi.MirrorPlace
+	rankings     rankings
 	copiedLeases *leaseIndex // until they are adopted; nil if there are none
 	opening      bool        // in the entry that has its last step, whose later writes have no revisions either
 }
@@ -134,7 +135,7 @@ func (s *Store) takeMirrorStep(body []byte) shardapi.Code {
 	}
 	switch st := s.stripe; step.Kind {
 	case shardapi.BeginMirror:
-		if st.copiedLeases = nil; st.db.DeleteRange(shardapi.KeyRange{}, st.revision+1) > 0 {
+		if st.copiedLeases, st.rankings = nil, nil; st.db.DeleteRange(shardapi.KeyRange{}, st.revision+1) > 0 {
 			st.endLoadStep()
 		}
 	case shardapi.LeaseMirror:
@@ -155,9 +156,11 @@ func (s *Store) takeMirrorStep(body []byte) shardapi.Code {
 // load takes a revision of the mirror's own, as an import does, so that no snapshot has half of it.
 func (st *stripe) load(kvs []etcdwire.KeyValue) {
 	for i := range kvs {
-		if kv := &kvs[i]; kv.Version > 0 {
+		switch kv := &kvs[i]; {
+		case len(kv.Key) == 0: // ranks, of history that it does not keep
+		case kv.Version > 0:
 			st.db.Load(kv, st.revision+1)
-		} else if st.db.Latest(kv.Key) != nil {
+		case st.db.Latest(kv.Key) != nil:
 			st.db.Write(&etcdwire.KeyValue{Key: kv.Key, Mod: st.revision + 1})
 		}
 	}
@@ -186,7 +189,12 @@ func (st *stripe) replay(kvs []etcdwire.KeyValue, through, compacted int64) bool
 		return false
 	}
 	for i := range kvs {
-		if st.db.Write(&kvs[i]); i+1 == len(kvs) || kvs[i+1].Mod > kvs[i].Mod {
+		if kv := &kvs[i]; len(kv.Key) == 0 {
+			st.rankings = st.rankings.with(kv.Mod, kv.Value)
+		} else {
+			st.db.Write(kv)
+		}
+		if i+1 == len(kvs) || kvs[i+1].Mod > kvs[i].Mod {
 			st.revision = kvs[i].Mod - 1
 			st.advance()
 		}
@@ -241,9 +249,22 @@ func (x *execution) readForMirror(body []byte) shardapi.Code {
 func (x *execution) addChangesForMirror(q shardapi.MirrorRead, add func(*mvcc.Version)) int64 {
 	revision, began := int64(0), 0
 	tooLarge := func() bool { return len(x.out)-began > q.RevisionBytes }
+	ranker := x.newRanker()
+	addRanks := func() {
+		if ranker == nil {
+			return
+		}
+		if own := ranker.finish(revision).In(q.Stripe, q.Stripes); len(own) > 0 {
+			x.out = (&etcdwire.KeyValue{Mod: revision, Value: own}).Append(x.out, 2)
+		}
+	}
 	through := x.reader.Changes([]shardapi.KeyRange{q.Keys}, q.From, q.Through, func(v *mvcc.Version) bool {
 		if v.Mod != revision {
+			addRanks()
 			revision, began = v.Mod, len(x.out)
+		}
+		if ranker != nil {
+			ranker.see(v.Key())
 		}
 		if !tooLarge() {
 			add(v)
@@ -252,6 +273,8 @@ func (x *execution) addChangesForMirror(q shardapi.MirrorRead, add func(*mvcc.Ve
 	})
 	if tooLarge() {
 		x.out, through = x.out[:began], revision-1
+	} else {
+		addRanks()
 	}
 	return through
 }

@@ -177,6 +177,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.leasesForMirror(body)
 	case shardapi.OpMirrorRead:
 		return x.readForMirror(body)
+	case shardapi.OpRanks:
+		return x.readRanks(body)
 	case shardapi.OpMeasure:
 		return x.measureRange(body)
 	case shardapi.OpLookUp:

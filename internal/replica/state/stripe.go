@@ -404,7 +404,7 @@ func (st *stripe) reach(revision, compacted int64) error {
 		return nil
 	}
 	return st.store.change(func() {
-		st.revision = max(st.revision, revision)
+		st.revision, st.rankings = max(st.revision, revision), st.rankings.from(st.kept)
 		if compacted > st.compacted {
 			st.compactTo(compacted)
 		}

@@ -45,10 +45,11 @@ const (
 	retiredDirectiveRecord // of the last of those; likewise
 	leaseSweepRecord       // of a stripe; likewise
 	trailRecord            // of the last ledger; since keepsTrails
+	rankingRecord          // of a stripe; since CopiesRanks
 )
 
 func isStripingRecord(kind byte) bool {
-	return stripeRecord <= kind && kind <= trailRecord && kind != datedLeaseRecord
+	return stripeRecord <= kind && kind <= rankingRecord && kind != datedLeaseRecord
 }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
@@ -66,6 +67,7 @@ func (s *Store) copyStriping() striping {
 		if p.stripe = new(s.stripe.stripeRecords); p.stripe.copiedLeases != nil {
 			p.stripe.copiedLeases = new(p.stripe.copiedLeases.Copy())
 		}
+		p.stripe.rankings = p.stripe.rankings.from(s.kept)
 	}
 	return p
 }
@@ -117,6 +119,10 @@ func (st *stripeRecords) write(out *blockWriter) {
 	}
 	st.floors.write(out)
 	writeDirectives(out, st.unlogged)
+	for _, g := range st.rankings {
+		out.record(rankingRecord)
+		out.block = g.Append(out.block)
+	}
 	if len(st.deletes) > 0 {
 		out.record(deletesRecord)
 		out.block = codec.AppendBytes(out.block, st.deletes)
@@ -219,6 +225,8 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		st.epochs = append(st.epochs, shardapi.ReadEpochEnd(r))
 	case kind == mirroringRecord && st != nil:
 		s.standing, st.edition, st.place = standing(r.Int()), shardapi.ReadEdition(r), shardapi.ReadMirrorPlace(r)
+	case kind == rankingRecord && st != nil:
+		st.rankings = append(st.rankings, shardapi.ReadRanking(r))
 	case kind == copiedLeaseRecord && st != nil:
 		st.copyLease(shardapi.LeaseTTL{ID: r.Int(), TTL: r.Int(), Granted: r.Int()})
 	case kind >= editionsRecord && kind <= retiredDirectiveRecord && st == nil:

@@ -86,11 +86,12 @@ type Client struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	bytes, budgetBytes atomic.Int64 // of all stripes
-	pace               atomic.Int64 // the longest of theirs
-	itemBytes          atomic.Int64 // about the size of a listed key-value
-	settledIn          atomic.Int64 // the last round's time
-	stripedBy          atomic.Int64 // a revision that the shard is known to have written with stripes, or 0
+	bytes, budgetBytes atomic.Int64   // of all stripes
+	pace               atomic.Int64   // the longest of theirs
+	itemBytes          atomic.Int64   // about the size of a listed key-value
+	settledIn          atomic.Int64   // the last round's time
+	stripedBy          atomic.Int64   // a revision that the shard is known to have written with stripes, or 0
+	unranked           []atomic.Int64 // for each stripe, shardapi.RankPage.Unranked, or 0 until it is known
 	calm               calm
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
@@ -101,7 +102,7 @@ type Client struct {
 func New(order Shard, stripes []Shard, gap func(pace time.Duration) time.Duration) *Client {
 	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement]()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.silent = make([]atomic.Bool, len(stripes))
+	c.silent, c.unranked = make([]atomic.Bool, len(stripes)), make([]atomic.Int64, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
 	paced := func() time.Duration {

@@ -14,6 +14,7 @@ import (
 
 type event struct {
 	revision int64
+	rank     int // see shardapi.Ranks; 0 if it has none
 	key, raw []byte
 }
 
@@ -25,18 +26,18 @@ func parseChanges(body []byte) (changes shardapi.Changes, events []event, err er
 			if events == nil {
 				events = make([]event, 0, min(len(changes.Events)/len(e.Raw), 1<<14)+1)
 			}
-			events = append(events, event{e.Revision, e.Key, e.Raw})
+			events = append(events, event{revision: e.Revision, key: e.Key, raw: e.Raw})
 		}
 	}
 	return changes, events, err
 }
 
-// compareEvents puts the keys of a revision that several stripes share in order, as etcd deletes them.
+// compareEvents puts the keys of a revision that several stripes share in order, as etcd deletes them, unless they have ranks.
 func compareEvents(a, b *event) int {
 	if a.revision != b.revision {
 		return cmp.Compare(a.revision, b.revision)
 	}
-	return bytes.Compare(a.key, b.key)
+	return cmp.Or(cmp.Compare(a.rank, b.rank), bytes.Compare(a.key, b.key))
 }
 
 func upTo(events []event, revision int64) []event {

@@ -186,20 +186,22 @@ func (t *tail) fillLarge(ctx context.Context, l *source, q shardclient.Read, req
 
 // take adds a stripe's reply to its source. It reports false if the reply was a failure that will last.
 func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply, buffer *link.Buffer) bool {
-	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
-	if ctx.Err() == nil {
-		t.client.silent[l.number].Store(silent)
-	}
-	if silent {
-		defer pause.For(ctx, retryPause)
-	}
 	var changes shardapi.Changes
 	var events []event
 	if reply.Code == shardapi.OK {
 		var err error
 		if changes, events, err = parseChanges(reply.Body); err != nil {
 			reply = malformed
+		} else {
+			reply = t.client.rank(ctx, l.number, events)
 		}
+	}
+	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
+	if ctx.Err() == nil {
+		t.client.silent[l.number].Store(silent)
+	}
+	if silent {
+		defer pause.For(ctx, retryPause)
 	}
 	defer t.news.send()
 	t.mu.Lock()

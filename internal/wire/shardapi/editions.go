@@ -1,8 +1,6 @@
 package shardapi
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -36,13 +34,16 @@ const (
 	OpEditions     Op = iota + 108 // no body, to the ordering group; replies with Editions
 	OpMirrorRead                   // MirrorRead, to a group with keys, even if it has retired; replies with a MirrorPage
 	OpMirrorLeases                 // LeasesRead, to the ordering group; replies with a LeasePage
+	OpRanks                        // RankRead, to a stripe; replies with a RankPage
 )
 
 // Restriped says that the keys are in a later edition's stripes. The request changed nothing.
 const Restriped Code = 48
 
 // StripeOf returns the stripe that holds a key. Stored keys depend on it, so the hash can never change.
-func StripeOf(key []byte, stripes int) int { return int(xxhash.Sum64(key) % uint64(stripes)) }
+func StripeOf(key []byte, stripes int) int { return stripeOfHash(KeyHash(key), stripes) }
+
+func stripeOfHash(hash uint64, stripes int) int { return int(hash % uint64(stripes)) }
 
 // An Edition is one division of a shard into stripes. Numbers only rise, and the one that a cluster is founded with is usually 0.
 type Edition struct {
