@@ -61,7 +61,7 @@ func (h *Hub) watchStalls(ctx context.Context, source stripedSource) {
 
 // noteStalls brings Hub.stalls up to date, and returns the streams of those that are overdue.
 func (h *Hub) noteStalls() []*stream {
-	leaderless := h.leaderless()
+	leaderless := h.leaderless() && !h.options.Source.View().Followed
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if leaderless { // so no stripe stores anything

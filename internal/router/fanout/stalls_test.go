@@ -22,6 +22,7 @@ type shardWithAStripe struct {
 	*testShard
 	down   atomic.Bool
 	hashed atomic.Bool // every range of several keys needs that stripe too
+	cutOff atomic.Bool // the shard has a leader, though the router may not reach it
 }
 
 func addStripe(s *testShard) *shardWithAStripe {
@@ -39,7 +40,7 @@ func (s *shardWithAStripe) Stalled(r shardapi.KeyRange) bool {
 // View has the last revision even without a leader, as a real client's does.
 func (s *shardWithAStripe) View() shardclient.View {
 	v := s.testShard.View()
-	v.Revision = s.leader.Stats().Revision
+	v.Revision, v.Followed = s.leader.Stats().Revision, s.cutOff.Load()
 	return v
 }
 
@@ -141,5 +142,22 @@ func TestAWatchOutlastsAnOutageOfAWholeStripedShard(t *testing.T) {
 		c.expectSilence(stallLimit / 2) // the stripe may return later
 		s.down.Store(false)
 		c.expect("0@2 a1")
+	})
+}
+
+func TestAWatchThatWaitsForAStripeIsEndedThoughItsRouterMissesTheLeader(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, whole *testShard, _ *testClient) {
+		s := addStripe(whole)
+		c := dial(t, s.resolve, false)
+		c.watch(prefix("a", 0))
+		s.down.Store(true)
+		time.Sleep(time.Second) // for the poll in flight to end
+		s.put("a1", "")
+		s.cutOff.Store(true)
+		s.setLeader(false)
+		time.Sleep(stallLimit + 3*stallCheckEvery)
+		if err := context.Cause(c.ctx); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
+			t.Error("the stream ended with", err)
+		}
 	})
 }

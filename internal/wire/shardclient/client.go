@@ -57,6 +57,7 @@ type Options struct {
 type View struct {
 	Leader, Term, Index uint64 // Leader is 0 if there is none
 	Healthy             bool   // the leader is committing
+	Followed            bool   // the Client reaches no leader, but a follower has lately been applying one's entries
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
 	Pace                time.Duration // shardapi.Grant.Pace
@@ -153,7 +154,8 @@ func (c *Client) View() View {
 		return v
 	}
 	if r.leader == nil {
-		v.LeaderlessFor = c.now() - r.leaderLost
+		now := c.now()
+		v.LeaderlessFor, v.Followed = now-r.leaderLost, now < r.followedUntil
 	} else {
 		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
 	}

@@ -59,16 +59,17 @@ func (c *contact) hearAnswer(now time.Duration) { c.heardAt, c.reachedAt = now, 
 
 // routes says where requests go. It is never changed once published.
 type routes struct {
-	history    history
-	leader     *replica
-	leaderLost time.Duration   // when there was last a leader, while there is none
-	grace      time.Duration   // how long after that requests still wait
-	pace       time.Duration   // View.Pace
-	news       shardapi.Beacon // the leader's, or else the most advanced replica's
-	followers  []*replica      // healthy and readable
-	listers    []*replica      // take bulk reads in turn
-	fallback   *replica        // the most advanced readable replica, healthy or not
-	replaced   chan struct{}   // closed when requests should go elsewhere
+	history       history
+	leader        *replica
+	leaderLost    time.Duration   // when there was last a leader, while there is none
+	grace         time.Duration   // how long after that requests still wait
+	pace          time.Duration   // View.Pace
+	news          shardapi.Beacon // the leader's, or else the most advanced replica's
+	followers     []*replica      // healthy and readable
+	followedUntil time.Duration   // for View.Followed
+	listers       []*replica      // take bulk reads in turn
+	fallback      *replica        // the most advanced readable replica, healthy or not
+	replaced      chan struct{}   // closed when requests should go elsewhere
 
 	earlierRevision int64 // in the beacon before news
 }
@@ -105,6 +106,9 @@ func (c *Client) chooseHistoryLocked(chosen history) history {
 	return chosen
 }
 
+// followedFor outlasts the moment of a new term in which no follower is healthy.
+const followedFor = 3 * time.Second
+
 // chooseRoutesLocked works out the routes from the latest beacons.
 func (c *Client) chooseRoutesLocked(now time.Duration) {
 	old := c.routes.Load()
@@ -127,6 +131,9 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		}
 	}
 
+	if next.followedUntil = old.followedUntil; len(next.followers) > 0 {
+		next.followedUntil = now + followedFor
+	}
 	if c.focus.wanted {
 		next.followers = c.focus.chooseHelper(next, now)
 	}
