@@ -1,14 +1,30 @@
 # A revoked lease's keys exist at a later write's revision
 
-**Open,** also in 22ef8551. **Found by** an independent tester's model checker.
+**Fixed** from `finalize` on, for a Revoke while a replica of the stripe survives. **Open** otherwise. Also in 22ef8551. **Found by** an independent tester's model checker.
 
 **How it shows.** A stripe has no quorum, a Revoke succeeds, and a put in another stripe follows. A list at that put's revision has the lease's keys in the first stripe. Reads of the present never do.
 
-**Cause.** A stripe that is away gets no revision, since every watch of a range would wait for it. So its keys go at a new revision when it returns.
+**Cause.** A stripe that was away got no revision, since watches of ranges might wait for it. So its keys went at a new revision when it returned.
 
-| Option, not built | What it breaks |
+**Fix.** One replica is enough to follow the ordering group's directives, and to give watchers the deletions. So a router marks a Revoke, or the end of a part, if every stripe commits or has a replica that reaches the shard's revision within 1 s.
+The ordering group gives such an end its revision in every stripe. Entries without the mark, such as earlier builds', run as before.
+
+## With no replica, no fix keeps the promises
+
+The manual promises that with a stripe down, TTL leases go on and so do watches that have missed nothing. Say that every replica of a stripe is down, a Revoke succeeds, and a later put gets revision R, which such a watch delivers.
+No live process knows the lease's keys in that stripe, so the watch has passed R without their deletions. A watch has no gap and goes in order, so those have revisions after R. The keys therefore exist at R.
+
+| Option | What it breaks |
 |---|---|
-| Refuse the Revoke | The manual says that TTL leases go on while a stripe is down, and `TestADeadStripeStopsNoRevoke` checks that. Locks would last until their TTL |
-| Delete the keys at the Revoke's revision | The manual says that most watches go on. They would stop at the first Revoke, or miss its deletions |
+| Always delete at the Revoke's revision. **We built this first** | The keys were right in every case. But any Revoke then stopped all watches of ranges until the stripe returned, and `TestAStripeThatIsDownStopsOnlyItsKeys` failed |
+| Refuse the Revoke | TTL leases would not go on, which `TestADeadStripeStopsNoRevoke` checks. Locks would last until their TTL |
+| Hide the keys at R, and send their deletions later | A list at R and a watch up to R would disagree |
+| Have the ordering group know each lease's keys | It would carry every Event, and the values too for `prev_kv` |
 
-**Test.** `TestNoRevisionAfterARevokeHasItsKeyInAStripeThatWasAway` is expected to fail.
+**An expiry** still waits for the stripe's return, survivor or not. The same argument holds with no replica. With one, the ordering group would have to hear from it, since no router takes part. That was not built.
+
+**Tests.** `TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision` fails without the fix. `TestNoRevisionAfterARevokeHasItsKeyInAStripeThatWasAway` shows the case with no replica.
+`internal/replica/state/awayends_test.go` covers entries without the mark, and shows an expiry, and a Revoke before `finalize`.
+
+**Cost.** While a stripe has no leader, a Revoke takes two more reads, and up to 1 s more. A router that was not connected to the shard's stripes connects to them for it.
+If the survivor dies before routers have read the deletions, watches of ranges wait, as for any change that only dead replicas hold.

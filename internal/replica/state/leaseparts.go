@@ -43,7 +43,7 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 		if !ls.hasIntent(c.ID, c.Replaces) {
 			return shardapi.LeaseChanged, 0
 		}
-		ls.endPart(c.LeasePart)
+		ls.endPart(c)
 	default:
 		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {
 			l.listed, l.unrenewable = c.Epoch+1, l.unrenewable || c.Unrenewable && ls.version >= datesListings
@@ -135,7 +135,7 @@ func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
 	return shardapi.OK
 }
 
-func (ls *leases) endPart(p shardapi.LeasePart) {
+func (ls *leases) endPart(p shardapi.PartChange) {
 	switch part, exists := ls.find(p.ID); {
 	case !exists || !part.is(p.Number):
 	case ls.guard.Loading && !part.untimed():
@@ -143,7 +143,7 @@ func (ls *leases) endPart(p shardapi.LeasePart) {
 		ls.set(part)
 		ls.dropIntent(p.ID)
 	default:
-		ls.end(part)
+		ls.endAtOnce(part, p.AtOnce)
 	}
 }
 

@@ -148,7 +148,10 @@ func (ls *leases) remove(id int64) {
 }
 
 // end deletes a lease, and its keys in one revision, and returns their number. Its parts stay listed.
-func (ls *leases) end(l lease) int64 {
+func (ls *leases) end(l lease) int64 { return ls.endAtOnce(l, false) }
+
+// endAtOnce is end with the choice of shardapi.AtOnceField.
+func (ls *leases) endAtOnce(l lease, atOnce bool) int64 {
 	switch ls.remove(l.id); {
 	case l.closed:
 		return 0
@@ -156,7 +159,7 @@ func (ls *leases) end(l lease) int64 {
 		if ls.db.HasKeys(l.id) { // from before it had stripes
 			ls.db.DeleteLeased(l.id, ls.revision+1)
 		}
-		ls.ordering.announceLeaseEnd(l.id)
+		ls.ordering.announceLeaseEnd(l.id, atOnce && ls.version >= wholeRevokes)
 		return 0
 	}
 	return ls.deleteKeysOf(l.id)

@@ -13,7 +13,7 @@ import (
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
 // leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, unusedleases.go for the leases that stripes forget, and floor.go for writes that were given up.
 
-// A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
+// A stripe is away once it has not reported for this long. It is then given no revision but that of a Revoke with shardapi.AtOnceField, since a watch would have to wait for it.
 const awayAfter = 1500 * time.Millisecond
 
 const mostQueuedBytes = 4 * shardapi.PageBytes
@@ -263,7 +263,8 @@ func (o *ordering) announceLease(began lease) {
 }
 
 // announceLeaseEnd deletes a lease's keys in one revision, except those of a stripe that is away.
-func (o *ordering) announceLeaseEnd(id int64) {
+// With atOnce it does so there too: see shardapi.AtOnceField. One that rejoins keeps no history from before.
+func (o *ordering) announceLeaseEnd(id int64, atOnce bool) {
 	o.advance()
 	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: o.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
 	for i := range o.ledgers {
@@ -271,7 +272,7 @@ func (o *ordering) announceLeaseEnd(id int64) {
 		switch _, neverTold := l.owedLeases[id]; {
 		case neverTold:
 			delete(l.owedLeases, id)
-		case l.away(o.clock):
+		case l.rejoins() || l.away(o.clock) && !atOnce:
 			l.owedEnds = append(l.owedEnds, id)
 		default:
 			l.issueChange(ended)

@@ -20,6 +20,8 @@ func IsDefaultShardsID(id int64) bool { return id&^(DefaultShardsIDs-1) == First
 
 // Routers add these fields to etcd's requests about leases.
 const (
+	// AtOnceField of a revoke, if it is set, gives the lease's end its revision in stripes that are away too.
+	AtOnceField = 9
 	// GrantField of a revoke, unless it is 0, is one more than the LeaseFacts.Grant that the lease must have.
 	GrantField = 10
 	// FactsField, if it is set, asks for the LeaseFacts in that field of the reply to a revoke, keep-alive or TimeToLive.
@@ -75,6 +77,7 @@ type PartChange struct {
 	After        int64  // as in LeaseFacts
 	ListedAt     uint64 // likewise
 	Unrenewable  bool
+	AtOnce       bool // as AtOnceField
 }
 
 // Append appends the change's encoding to b.
@@ -82,7 +85,7 @@ func (c PartChange) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(c.LeasePart.Append(b), c.Replaces), c.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
-	return codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable)
+	return codec.AppendBool(codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable), c.AtOnce)
 }
 
 // ParsePartChange decodes what PartChange.Append wrote.
@@ -98,6 +101,7 @@ func ParsePartChange(b []byte) (PartChange, error) {
 	if r.Len() > 0 {
 		c.ListedAt, c.Unrenewable = r.Uint(), r.Bool()
 	}
+	c.AtOnce = r.Len() > 0 && r.Bool()
 	return c, r.Err()
 }
 

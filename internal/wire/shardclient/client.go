@@ -58,6 +58,7 @@ type View struct {
 	Leader, Term, Index uint64 // Leader is 0 if there is none
 	Healthy             bool   // the leader is committing
 	Followed            bool   // the Client reaches no leader, but a follower has lately been applying one's entries
+	Survives            bool   // the Client reaches no leader, but a replica that can be read
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
 	Pace                time.Duration // shardapi.Grant.Pace
@@ -155,7 +156,7 @@ func (c *Client) View() View {
 	}
 	if r.leader == nil {
 		now := c.now()
-		v.LeaderlessFor, v.Followed = now-r.leaderLost, now < r.followedUntil
+		v.LeaderlessFor, v.Followed, v.Survives = now-r.leaderLost, now < r.followedUntil, r.fallback != nil
 	} else {
 		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
 	}
