@@ -22,3 +22,14 @@ The key is in the range that `recover` prints as in doubt.
 **Test.** `TestARecoveryKeepsThePlacesInALock` failed without the fix. Both of the tester's cases then passed five runs of five.
 
 **Cost.** Not measured. No format changes.
+
+**Tried later, and dropped: skipping the revisions in doubt.** To skip them in the recovery is the first fix again, so the prototype skipped at each election: 2^20 revisions for each term that had passed, in shards without stripes.
+
+| Prototype | Result |
+|---|---|
+| The last term in memory only | Replicas that had loaded a snapshot disagreed, in the simulation |
+| The last term in the state | The shared `create_revision` was gone, and the simulation passed. Of 41 conformance tests, `TestRebootsWithOneMachineDead` failed too, on "the revision jumped from 2097156 to 4194309" |
+
+So it works, but it breaks what that test holds, and what the manual gives as a difference of stripes alone: a write gets the next revision, as in etcd.
+After every failover or restart, a client that compacts all but the last N revisions would drop its whole history, and one that looks for gaps in a watch would find one.
+That is plain use, while the bug takes an accepted loss of data. A smaller skip leaves a gap too, and no longer covers the longest uncommitted log.
