@@ -39,6 +39,13 @@ func (o *opening) scrubLoop() {
 	}
 }
 
+// scrubDictionary checks one of the store's dictionaries, each in its turn. A spoilt one would unpack wrong values.
+func (c *core) scrubDictionary(turn int) {
+	if all := c.store.Load().Dictionaries(); len(all) > 0 {
+		all[turn%len(all)].Verify()
+	}
+}
+
 // scrubNow reads the files as fast as the disk's pace allows.
 func (p *process) scrubNow(ctx context.Context) error {
 	c := p.core.Load()

@@ -12,7 +12,7 @@ The key's checksum now covers the place in history of an imported version too. A
 
 **Tried, and dropped.** A checksum in each slot of the index of leases would cover a stripe's copies too. It took those from 48 to 70 bytes each, and they hold no deadline.
 
-**What is left.** The links of the index, of the chains and of the queue of deadlines have no checksum, nor have dictionaries, sessions or a stripe's copies of leases. [No checksum can close the bug](a-differing-replica-serves.md).
+**What was left.** The index, dictionaries and sessions [got checksums later](a-spoilt-index-or-session-decides-an-answer.md). [No checksum can close the bug](a-differing-replica-serves.md).
 
 **Test.** All ten cases of `TestWhatIsSpoiltInMemoryDecidesNoAnswer` failed without it. They flip the bit inside the process: nobody has shown this on the real programs.
 

@@ -147,9 +147,9 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		return s.kept < c.revision && c.revision <= s.compacted
 	case sessionRecord:
 		rs.session = s.sessions.open(r.Uint(), instant())
-		rs.session.floor = r.Uint()
+		rs.session.setFloor(r.Uint())
 	case outcomeRecord:
-		o := numbered{r.Uint(), outcome{code: shardapi.Code(r.Uint()), revision: r.Int(), detail: r.Int()}}
+		o := newNumbered(r.Uint(), outcome{code: shardapi.Code(r.Uint()), revision: r.Int(), detail: r.Int()})
 		if rs.session == nil || o.revision < 1 || o.revision > s.revision {
 			return false
 		}

@@ -24,6 +24,7 @@ type sessions struct {
 type session struct {
 	usedAt   time.Duration
 	floor    uint64
+	twin     uint64     // the floor again, by which a spoilt one shows
 	outcomes []numbered // ascending, and none below floor
 	room     []numbered // the array that outcomes slides along
 }
@@ -31,7 +32,23 @@ type session struct {
 type numbered struct {
 	seq uint64
 	outcome
+	sum uint64
 }
+
+func newNumbered(seq uint64, o outcome) numbered {
+	const odd = 0x9e3779b97f4a7c15
+	return numbered{seq, o, ((seq*odd+uint64(o.code))*odd+uint64(o.revision))*odd + uint64(o.detail)}
+}
+
+// verify panics if the floor, or one of the outcomes [from, to), is spoilt. A command could else run twice, or get another's outcome.
+func (s *session) verify(from, to int) {
+	spoilt := func(n numbered) bool { return n.sum != newNumbered(n.seq, n.outcome).sum }
+	if s.floor != s.twin || slices.ContainsFunc(s.outcomes[max(from, 0):min(to, len(s.outcomes))], spoilt) {
+		panic("a router's session has been spoilt in memory: test this machine's memory")
+	}
+}
+
+func (s *session) setFloor(floor uint64) { s.floor, s.twin = floor, floor }
 
 // use returns nil if the session is not open.
 func (ss *sessions) use(id uint64, now time.Duration) *session {
@@ -81,18 +98,20 @@ func (ss *sessions) needHistory(before int64, now time.Duration) bool {
 func (ss *sessions) clone() sessions {
 	c := sessions{byID: make(map[uint64]*session, len(ss.byID)), sweptAt: ss.sweptAt}
 	for id, s := range ss.byID {
-		c.byID[id] = &session{usedAt: s.usedAt, floor: s.floor, outcomes: slices.Clone(s.outcomes)}
+		s.verify(0, len(s.outcomes))
+		c.byID[id] = &session{usedAt: s.usedAt, floor: s.floor, twin: s.twin, outcomes: slices.Clone(s.outcomes)}
 	}
 	return c
 }
 
 func (s *session) raiseFloor(c *shardapi.Command) {
-	if c.Floor > s.floor {
+	if s.verify(0, 0); c.Floor > s.floor {
 		at := 0
 		for at < len(s.outcomes) && s.outcomes[at].seq < c.Floor {
 			at++
 		}
-		s.floor = c.Floor
+		s.verify(at-1, at)
+		s.setFloor(c.Floor)
 		if at < len(s.outcomes) {
 			s.outcomes = s.outcomes[at:]
 		} else {
@@ -103,10 +122,11 @@ func (s *session) raiseFloor(c *shardapi.Command) {
 
 // find returns where a number's outcome is, or belongs.
 func (s *session) find(seq uint64) (at int, found bool) {
-	if n := len(s.outcomes); n == 0 || s.outcomes[n-1].seq < seq {
-		return n, false
+	if at = len(s.outcomes); at > 0 && s.outcomes[at-1].seq >= seq {
+		at, found = slices.BinarySearchFunc(s.outcomes, seq, func(o numbered, seq uint64) int { return cmp.Compare(o.seq, seq) })
 	}
-	return slices.BinarySearchFunc(s.outcomes, seq, func(o numbered, seq uint64) int { return cmp.Compare(o.seq, seq) })
+	s.verify(at-1, at+1) // a search that was misled ends beside what misled it
+	return at, found
 }
 
 func (s *session) remember(at int, seq uint64, o outcome) {
@@ -116,8 +136,10 @@ func (s *session) remember(at int, seq uint64, o outcome) {
 		}
 		s.outcomes = s.room[:copy(s.room, s.outcomes)]
 	}
-	s.outcomes = slices.Insert(s.outcomes, at, numbered{seq, o})
+	s.outcomes = slices.Insert(s.outcomes, at, newNumbered(seq, o))
 	if len(s.outcomes) > maxOutcomes {
-		s.floor, s.outcomes = s.outcomes[0].seq+1, s.outcomes[1:]
+		s.verify(0, 1)
+		s.setFloor(s.outcomes[0].seq + 1)
+		s.outcomes = s.outcomes[1:]
 	}
 }

@@ -74,3 +74,46 @@ func TestWhatIsSpoiltInMemoryDecidesNoAnswer(t *testing.T) {
 		t.Run(name, func(t *testing.T) { expectStop(t, test.spoil, test.use) })
 	}
 }
+
+func TestASessionThatIsSpoiltInMemoryDecidesNoAnswer(t *testing.T) {
+	const id = 7
+	send := func(s *shard, seq, floor uint64) {
+		c := putCommand("k", nil, 0)
+		c.Session, c.Seq, c.Floor = id, seq, floor
+		s.apply(c)
+	}
+	for part, spoil := range map[string]func(*session){
+		"a lower number":  func(s *session) { s.outcomes[0].seq ^= 4 },
+		"a higher number": func(s *session) { s.outcomes[0].seq ^= 8 },
+		"a revision":      func(s *session) { s.outcomes[0].revision ^= 1 },
+		"the floor":       func(s *session) { s.floor ^= 8 },
+	} {
+		for name, use := range map[string]func(*shard){
+			"a repeated write":         func(s *shard) { send(s, 6, 1) },
+			"one that lifts the floor": func(s *shard) { send(s, 6, 6) },
+			"a snapshot":               func(s *shard) { _, _ = s.Snapshot().WriteTo(io.Discard) },
+		} {
+			t.Run(part+"/"+name, func(t *testing.T) {
+				expectStop(t, func(s *shard) {
+					s.apply(shardapi.Command{Session: id, Op: shardapi.OpOpenSession})
+					send(s, 6, 1)
+					spoil(s.sessions.byID[id])
+				}, use)
+			})
+		}
+	}
+}
+
+func TestADictionaryThatIsSpoiltInMemoryNeverLeavesTheStore(t *testing.T) {
+	spoil := func(s *shard) {
+		s.addDictionary(1)
+		stored := s.Dictionaries()[0].Bytes()
+		stored[len(stored)-1] ^= 4
+	}
+	for name, use := range map[string]func(*shard){
+		"a snapshot": func(s *shard) { _, _ = s.Snapshot().WriteTo(io.Discard) },
+		"a router":   func(s *shard) { s.Read(shardapi.OpDictionaries, nil, nil) },
+	} {
+		t.Run(name, func(t *testing.T) { expectStop(t, spoil, use) })
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"sync"
 )
@@ -61,6 +62,7 @@ type Dictionary struct {
 	bytes []byte // in a remnant remnantMark, a count and names; then the length of each literal's code, and text
 	text  []byte
 	code  *code
+	sum   uint64            // of bytes and code
 	index func() *textIndex // built on first use, since only packing needs it
 }
 
@@ -77,6 +79,7 @@ func Parse(b []byte) (*Dictionary, error) {
 	sum := sha256.Sum256(b)
 	d := &Dictionary{id: readID(sum[:]) | 1, names: names, bytes: bytes.Clone(b), code: code}
 	d.text = d.bytes[len(b)-len(body)+symbols:]
+	d.sum = d.checksum()
 	d.index = sync.OnceValue(func() *textIndex {
 		index := newTextIndex(len(d.text))
 		index.add(d.text, 0)
@@ -111,8 +114,24 @@ func (d *Dictionary) ID() ID {
 	return d.id
 }
 
-// Bytes returns the dictionary as it is stored and sent.
-func (d *Dictionary) Bytes() []byte { return d.bytes }
+// Bytes returns the dictionary as it is stored and sent. It panics as Verify does.
+func (d *Dictionary) Bytes() []byte {
+	d.Verify()
+	return d.bytes
+}
+
+// Verify panics if the dictionary has been spoilt in memory. It reads all of it, which is too much to do for each value.
+func (d *Dictionary) Verify() {
+	if d.checksum() != d.sum {
+		panic("a dictionary has been spoilt in memory: test this machine's memory")
+	}
+}
+
+var sumSeed = maphash.MakeSeed()
+
+func (d *Dictionary) checksum() uint64 {
+	return maphash.Bytes(sumSeed, d.bytes) + maphash.Comparable(sumSeed, *d.code)
+}
 
 func readID(b []byte) ID {
 	return ID(binary.LittleEndian.Uint32(b)) | ID(binary.LittleEndian.Uint16(b[4:]))<<32

@@ -32,6 +32,26 @@ func TestNewValuesOfALearnedShapePackToAThird(t *testing.T) {
 	}
 }
 
+func TestADictionaryKnowsThatItIsSpoiltInMemory(t *testing.T) {
+	for part, spoil := range map[string]func(*Dictionary){
+		"text":     func(d *Dictionary) { d.text[9] ^= 4 },
+		"encoding": func(d *Dictionary) { d.code.of['a'] ^= 1 << 8 },
+		"decoding": func(d *Dictionary) { d.code.pairs[9] ^= 1 << 8 },
+	} {
+		t.Run(part, func(t *testing.T) {
+			d := Learn(objectsLike(1, 200))
+			d.Verify()
+			spoil(d)
+			defer func() {
+				if recover() == nil {
+					t.Error("it passed")
+				}
+			}()
+			d.Verify()
+		})
+	}
+}
+
 func TestRandomAndTinyValuesStayPlain(t *testing.T) {
 	d, value := Learn(objectsLike(1, 200)), make([]byte, 700)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)

@@ -90,7 +90,7 @@ func (c *cursor) entry() entry {
 	if !c.found {
 		return 0
 	}
-	return *c.leaf.in(c.cell)
+	return c.leaf.in(c.cell).verified()
 }
 
 func (x *index) init(vs *versions) {

@@ -11,18 +11,20 @@ import (
 )
 
 // An entry is the Ref of a key's newest version, with the top bit set unless that is a deletion.
+// The next bit makes its parity even.
 type entry uint64
 
-const liveBit entry = 1 << 63
+const liveBit, parityBit entry = 1 << 63, 1 << 62
 
 func entryOf(ref arena.Ref, v *Version) entry {
-	if v.Deleted() {
-		return entry(ref)
+	e := entry(ref)
+	if !v.Deleted() {
+		e |= liveBit
 	}
-	return entry(ref) | liveBit
+	return e | e.parity()*parityBit
 }
 
-func (e entry) ref() arena.Ref { return arena.Ref(e &^ liveBit) }
+func (e entry) ref() arena.Ref { return arena.Ref(e &^ (liveBit | parityBit)) }
 func (e entry) live() bool     { return e&liveBit != 0 }
 
 // A fork says where a key departs from the one before it: the length of their
@@ -51,7 +53,7 @@ type leaf struct {
 	next, run uint8
 	home      homeID
 	cells     [leafKeys]uint8 // by slot; those from n on are free
-	forks     [leafKeys]fork  // by slot; forks[0] means nothing
+	forks     [leafKeys]fork  // by slot; the first key has none, so forks[0] is the checksum
 	entries   [leafKeys]entry // by cell
 }
 
@@ -60,6 +62,7 @@ func (l *leaf) init(home homeID) {
 	for i := range l.cells {
 		l.cells[i] = uint8(i)
 	}
+	l.seal()
 }
 
 func (l *leaf) at(slot int) *entry { return &l.entries[l.cells[slot]] }
@@ -71,8 +74,9 @@ func (l *leaf) in(cell uint8) *entry {
 
 // inOrder copies the entries of some slots to room.
 func (l *leaf) inOrder(room *[leafKeys]entry, from, to int) []entry {
+	l.verify()
 	for i, cell := range l.cells[from:to] {
-		room[i] = l.entries[cell]
+		room[i] = l.entries[cell].verified()
 	}
 	return room[:to-from]
 }
@@ -90,6 +94,7 @@ type place struct {
 
 func (l *leaf) search(vs *versions, key []byte) place {
 	if l.n == 0 {
+		l.verify()
 		return place{ownFork: true}
 	}
 	return l.locate(vs, key, l.candidate(key))
@@ -117,7 +122,8 @@ func (l *leaf) candidate(key []byte) int {
 }
 
 func (l *leaf) locate(vs *versions, key []byte, slot int) place {
-	candidate := vs.at(l.at(slot).ref())
+	l.verify()
+	candidate := vs.at(l.at(slot).verified().ref())
 	candidate.verifyKey()
 	similar := candidate.Key()
 	depth := commonPrefix(key, similar)
@@ -141,6 +147,7 @@ func (l *leaf) locate(vs *versions, key []byte, slot int) place {
 
 // insert makes room for a key, and returns its cell.
 func (l *leaf) insert(at place) (cell uint8) {
+	l.verify()
 	cell = l.cells[l.n]
 	copy(l.forks[at.slot+1:], l.forks[at.slot:l.n])
 	copy(l.cells[at.slot+1:], l.cells[at.slot:l.n])
@@ -155,10 +162,12 @@ func (l *leaf) insert(at place) (cell uint8) {
 		l.run = 0
 	}
 	l.next, l.run = uint8(at.slot+1), min(l.run+1, leafKeys)
+	l.seal()
 	return cell
 }
 
 func (l *leaf) remove(cell uint8) {
+	l.verify()
 	slot := bytes.IndexByte(l.cells[:l.n], cell)
 	if slot+1 < int(l.n) && l.forks[slot].depth() < l.forks[slot+1].depth() {
 		l.forks[slot+1] = l.forks[slot]
@@ -167,6 +176,7 @@ func (l *leaf) remove(cell uint8) {
 	copy(l.cells[slot:], l.cells[slot+1:l.n])
 	l.n--
 	l.cells[l.n] = cell
+	l.seal()
 }
 
 // splitAt returns how many keys a full leaf keeps, if another is to go in a slot. Where keys
@@ -180,6 +190,7 @@ func (l *leaf) splitAt(slot int) int {
 
 // take moves the entries of other, from a slot on, to the end of l.
 func (l *leaf) take(vs *versions, other *leaf, from int) {
+	l.verify()
 	var room [leafKeys]entry
 	moving, seam := other.inOrder(&room, from, int(other.n)), int(l.n)
 	for _, e := range moving {
@@ -194,6 +205,8 @@ func (l *leaf) take(vs *versions, other *leaf, from int) {
 		key := vs.at(moving[0].ref()).Key()
 		l.forks[seam] = forkAt(key, commonPrefix(key, vs.at(l.at(seam-1).ref()).Key()))
 	}
+	l.seal()
+	other.seal()
 }
 
 func countLive(entries []entry) (n int64) {

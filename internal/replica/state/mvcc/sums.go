@@ -2,6 +2,9 @@ package mvcc
 
 import (
 	"fmt"
+	"hash/maphash"
+	"math/bits"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -48,4 +51,31 @@ func (v *Version) mixFields(hash uint64) uint64 {
 		hash = (hash ^ hash>>32 ^ uint64(field)) * odd
 	}
 	return hash
+}
+
+var leafSumSeed = maphash.MakeSeed()
+
+// checksum covers what leads a search or a walk to a leaf's entries. Those change with every write, and have a parity each.
+func (l *leaf) checksum() fork {
+	forks := l.forks[1:max(l.n, 1)]
+	forkBytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(forks))), len(forks)*int(unsafe.Sizeof(fork(0))))
+	return fork(maphash.Bytes(leafSumSeed, l.cells[:])+maphash.Bytes(leafSumSeed, forkBytes)) + fork(l.n)
+}
+
+// seal must follow each change of a leaf's slots, and verify must come before it.
+func (l *leaf) seal() { l.forks[0] = l.checksum() }
+
+func (l *leaf) verify() { stopUnlessIndexIs(uint(l.n) <= leafKeys && l.forks[0] == l.checksum()) }
+
+func (e entry) parity() entry { return entry(bits.OnesCount64(uint64(e)) & 1) }
+
+func (e entry) verified() entry {
+	stopUnlessIndexIs(e.parity() == 0)
+	return e
+}
+
+func stopUnlessIndexIs(sound bool) {
+	if !sound {
+		panic("the index of keys has been spoilt in memory: test this machine's memory")
+	}
 }
