@@ -11,3 +11,4 @@ A watch of a range that required no leader was still silent after 55 s, though t
 **Fix.** The timers also run while a follower has said, within 3 s, that it is applying a leader's entries. A router that reaches no such follower cannot tell a partition from an outage, so there the watch stays open, as in a shard without stripes.
 
 **Test.** `TestAWatchThatWaitsForAStripeIsEndedThoughItsRouterMissesTheLeader` fails without the fix. We know of no cost.
+On real processes the watch then ended after 36 s, in two runs of two. A first version, without the 3 s, stayed silent in one run of two. We did not find out why, and suspect a new term, in which no follower is healthy for a moment.
