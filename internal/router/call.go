@@ -60,6 +60,9 @@ func (c *claim) fail(call *rpc.Call, o outcome) {
 		return
 	}
 	c.count(o.code)
+	if o.retryAfter == 0 && (o.code == shardapi.Refused || o.code == shardapi.LeaseSealed) {
+		o.retryAfter = crowdedRetryAfter
+	}
 	call.Fail(statusOf(o.code), o.retryAfter)
 }
 
