@@ -28,7 +28,7 @@ func (r *handled) heldBytes() int64 {
 	switch {
 	case 0 <= r.in.ContentLength && r.in.ContentLength <= mostBodyBytes:
 		return r.in.ContentLength
-	case r.Kind == apicall.Event || r.Kind == apicall.Lease:
+	case r.Kind == apicall.Event, r.Kind == apicall.Lease, r.method != http.MethodGet && r.window() != nil:
 		return mostBodyBytes
 	default:
 		return 0

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/gate"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestAFloodIsShedAndNothingRefusedIsApplied(t *testing.T) {
@@ -225,4 +227,43 @@ func TestAHungWebhookForOneSortOfWriteToNodesHoldsUpNoOther(t *testing.T) {
 			(<-others).want(t, 200)
 		})
 	}
+}
+
+func TestStalledUploadsOfStatusesHoldUpNoOther(t *testing.T) {
+	t.Parallel()
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		r := before(t, func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) })
+		node := speaking(r.node())
+		for range 8 {
+			body, upload := io.Pipe()
+			defer upload.Close()
+			go node.do(node.request("PATCH", otherPath+"/status", body))
+			must(upload.Write([]byte("{")))
+		}
+		time.Sleep(time.Second) // in which they would take their places
+		node.call("PATCH", "/api/v1/nodes/b/status", "{}").want(t, 200)
+	})
+}
+
+func TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	a := r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/pool-") {
+			<-r.Context().Done()
+		}
+	})
+	r.start(a)
+	for i := range 4 {
+		name := fmt.Sprint("pool-", i)
+		go r.client(issue(r.ca, time.Hour, "system:node:"+name, "system:nodes")).call("PATCH", "/api/v1/nodes/"+name+"/status", "{}")
+	}
+	eventually(t, "the pool's statuses to arrive", func() bool { return a.served.Load() == 4 })
+	var symptom error
+	if got := r.node().call("PATCH", otherPath+"/status", "{}"); got.status == http.StatusTooManyRequests {
+		symptom = errors.New("another node's status got 429")
+	} else {
+		got.want(t, 200)
+	}
+	knownbug.Shows(t, "a hung webhook for some nodes' statuses", symptom)
 }

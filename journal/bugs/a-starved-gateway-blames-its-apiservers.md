@@ -16,8 +16,9 @@ Dials had the same mistake, and gave 503. So had probes, whose failure can recal
 | Turns of 50 ms that count for up to 150 | 3 of 144, and 2 of 192 |
 | **Turns of 20 ms that count for up to 50** | No 504 in 480 |
 
-With six copies, none of 162 cases failed. With 16, the renewal never reached its apiserver in 7 of the 480, for a cause that we did not catch. The gateway's 10 s for a caller's handshake is a guess.
+With six copies, none of 162 cases failed. With 16, the renewal never reached its apiserver in 7 of the 480.
 In another 12, all in one run that was several times slower, the test's own minute ran out.
+With 20 copies, 6 of 180 never arrived. One got 504 after 17 s. Five lost their own connection after 10 to 20 s, which fits the gateway's 10 s for a handshake. We left that, since client-go waits no longer.
 
 **Tests.** `TestAStarvedGatewayBlamesNoAPIServer` failed 5 of 5 before. Its first version had 600 busy goroutines, and failed only 2 of 5, probably because the old timers then waited in the queue too.
 `TestEveryRenewalEndsWhenTheOnlyAPIServerFreezes` shows that both kinds of connection still end. `TestOneCallersResetsFailNobodyElse` has its case with gets back.

@@ -3,6 +3,8 @@ package direct
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -32,4 +34,20 @@ func TestAShardsRefusalStandsUntilAWriteIsStored(t *testing.T) {
 	if err := d.refusal(clearance.Events); err != nil {
 		t.Errorf("while some writes are stored, the refusal is %v", err)
 	}
+}
+
+func TestOnlyADenialIsReportedLongAfterTheLastRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var passing, denial refusal
+		denial.learn(false, store.ErrDenied)
+		for range 3 {
+			passing.learn(false, store.ErrUnapplied)
+			if time.Sleep(40 * time.Second); passing.cause() == nil {
+				t.Error("refusals that go on are not reported")
+			}
+		}
+		if time.Sleep(time.Minute); passing.cause() != nil || denial.cause() == nil {
+			t.Errorf("it reports %v after a passing refusal, and %v after a denial", passing.cause(), denial.cause())
+		}
+	})
 }
