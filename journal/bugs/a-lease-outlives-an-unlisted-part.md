@@ -46,13 +46,17 @@ So a bounded holder errs one way or the other. To fail every older lease's keep-
 | Fail if the memory is full | The event shard's always is, so every recovery would end every older lease. `TestPartsThatAreForgottenButWereListedFailNoKeepAlive` guards against that |
 | The home notes each holder's highest listed number | Listings overtake each other, so a lower number can be lost |
 | Date listings by the home's revision | That stands still if all keys are in other shards |
-| **Date listings by the home's next serial** | It grows with each grant, and jumps in each epoch |
+| **Date listings by the home's serial** | It grows with each grant and listing, and jumps in each epoch |
 
 A part keeps the date of its listing. The oldest remembered part also takes the latest date of those that were dropped. A home notes its date as an epoch begins.
 If a search finds that a holder has dropped a part of that date or later, the lease is *unrenewable*, unless the holder has its part from before the loss.
 Its keep-alives time out, and it expires. To end it at once would delete keys within a TTL that was promised. The mark is in the home's state, since a Revoke and a listing must still get past the search.
 
-**Cost.** In that case leases that never had a key in the holder expire too, as the proof says that they must. So they do if 4,096 first uses with no grant between them came just before the loss, and have all expired.
+**Cost.** In that case leases that never had a key in the holder expire too, as the proof says that they must.
 A part takes 8 more bytes, and a snapshot three new kinds of record, from cluster version 10. Parts from before `finalize` have no date until their next keep-alive, and a home that is recovered before it notes none.
 
 **Tests.** `TestNoKeepAliveIsConfirmedHoweverManyUnlistedPartsHaveExpired` is now an assertion. `TestNoKeepAliveIsConfirmedIfAShardHasForgottenTheLeasesExpiredPart` has real processes. Both failed without the fix.
+
+**A bug in this fix,** found by an independent tester. At first only grants advanced the date, and we had accepted that as a cost. But 4,500 leases that were granted and only then used all had the date of the loss.
+So a restore that lost nothing made another lease unrenewable, and its key expired under keep-alives. Each listing now takes a serial of its own, so those that survive are all before the loss.
+The command has a flag for that, since earlier logs name their grants' serials. `TestListingsAfterTheLastGrantAreNotTakenForLost` failed without it.

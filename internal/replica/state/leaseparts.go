@@ -177,7 +177,9 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 	case ls.sealOf(c.ID) != 0:
 		return shardapi.LeaseSealed, 0
 	}
-	ls.parts.Set(c.LeasePart)
+	if ls.parts.Set(c.LeasePart); c.Dated && ls.version >= datesListings {
+		ls.lastSerial++
+	}
 	return shardapi.OK, int64(l.deadline - ls.clock)
 }
 
@@ -185,8 +187,6 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 func (ls *leases) mayHaveUnlisted(l lease) bool {
 	return ls.epoch != 0 && l.listed != ls.epoch+1
 }
-
-func (ls *leases) nextSerial() uint64 { return ls.lastSerial + 1 }
 
 // noteLostListings comes before a new epoch. An earlier loss still counts while some lease awaits its search.
 func (ls *leases) noteLostListings() {
@@ -198,7 +198,7 @@ func (ls *leases) noteLostListings() {
 			return
 		}
 	}
-	ls.lostFrom = ls.nextSerial()
+	ls.lostFrom = ls.lastSerial + 1
 }
 
 func (ls *leases) partsOf(id int64) (parts []shardapi.LeasePart) {

@@ -20,11 +20,15 @@ func withSavedLease(t *testing.T) (*clients, Home) {
 	return c, h
 }
 
+const manyLeases = 4100
+
 // overflow uses more leases in x than that remembers, and lets them expire while their home is down.
 func (c *clients) overflow(h Home, whileLive func()) {
 	c.runAlone(func(ctx context.Context) {
-		for id := range int64(4100) {
-			c.grant(ctx, h, 10+id, "")
+		for id := range int64(manyLeases) {
+			if c.peek("a", 10+id).Kind == shardapi.NoLease {
+				c.grant(ctx, h, 10+id, "")
+			}
 			c.put(ctx, h, 10+id, "x")
 		}
 	})
@@ -97,6 +101,21 @@ func TestPartsThatAreForgottenButWereListedFailNoKeepAlive(t *testing.T) {
 		c.overflow(h, c.shards["a"].save)
 		if !c.isConfirmed(h, 1) {
 			t.Error("a lease with no part cannot be renewed")
+		}
+	})
+}
+
+func TestListingsAfterTheLastGrantAreNotTakenForLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t)
+		c.runAlone(func(ctx context.Context) {
+			for id := range int64(manyLeases) {
+				c.grant(ctx, h, 10+id, "")
+			}
+		})
+		c.overflow(h, c.shards["a"].save)
+		if !c.isConfirmed(h, 1) {
+			t.Error("a lease with no part cannot be renewed, though nothing was lost")
 		}
 	})
 }

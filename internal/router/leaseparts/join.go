@@ -83,11 +83,11 @@ func (h Home) makePart(ctx context.Context, lease shardapi.LeaseFacts, old shard
 // listAndOpen fails with LeaseChanged if the home has listed another part in that shard since it told of the lease.
 func (h Home) listAndOpen(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
 	old, _ := lease.PartIn(part.Shard)
-	left, err := h.Shards.write(ctx, h.Name, shardapi.OpPartList, shardapi.PartChange{LeasePart: part, Replaces: old.Number, Grant: lease.Grant}.Append(nil))
+	left, err := h.Shards.write(ctx, h.Name, shardapi.OpPartList, shardapi.PartChange{LeasePart: part, Replaces: old.Number, Grant: lease.Grant, Dated: true}.Append(nil))
 	if err != nil {
 		return shardapi.Loan{}, err
 	}
-	return h.Shards.open(ctx, part, time.Duration(left.value), left.nextSerial)
+	return h.Shards.open(ctx, part, time.Duration(left.value), left.lastSerial)
 }
 
 func (shards Shards) open(ctx context.Context, part shardapi.LeasePart, left time.Duration, listedAt uint64) (shardapi.Loan, error) {

@@ -114,7 +114,7 @@ func (shards Shards) lookFor(ctx context.Context, p shardapi.LeasePart, home str
 // A result is the numbers in a reply, and its revision.
 type result struct {
 	value, revision int64
-	nextSerial      uint64 // of an OpPartList, or 0
+	lastSerial      uint64 // of an OpPartList, or 0
 }
 
 // write takes a step. Its client's call has been admitted, so it waits in no queue.
@@ -125,7 +125,7 @@ func (shards Shards) write(ctx context.Context, name string, op shardapi.Op, bod
 	}
 	reply, err := shards.call(name, func(s Shard) shardapi.Reply { return s.Do(ctx, op, body, systemTicket()) })
 	r := codec.NewReader(reply.Body)
-	return result{value: r.Int(), nextSerial: r.Uint(), revision: reply.Revision}, err
+	return result{value: r.Int(), lastSerial: r.Uint(), revision: reply.Revision}, err
 }
 
 func systemTicket() admission.Ticket {

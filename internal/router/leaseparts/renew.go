@@ -22,7 +22,7 @@ func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
 }
 
 func (h Home) renew(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
-	switch loan, err := h.Shards.open(ctx, part, lease.Left, lease.NextSerial); CodeOf(err) {
+	switch loan, err := h.Shards.open(ctx, part, lease.Left, lease.LastSerial); CodeOf(err) {
 	case shardapi.LeaseChanged:
 		return h.add(ctx, lease, part)
 	case shardapi.LeaseNotFound:
@@ -40,7 +40,7 @@ func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
 // mayHaveForgotten reports whether a lease can have had a part that expired unlisted, and that its holder no longer remembers.
 // A part from after the loss is no proof against that, since a put makes one in place of any that is forgotten.
 func (h Home) mayHaveForgotten(lease, held shardapi.LeaseFacts) bool {
-	hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt <= lease.LostFrom
+	hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt < lease.LostFrom
 	return lease.LostFrom != 0 && held.Forgot >= lease.LostFrom && !hadIt && held.Fate != shardapi.PartEnded
 }
 

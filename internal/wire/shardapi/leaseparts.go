@@ -78,6 +78,7 @@ type PartChange struct {
 	ListedAt     uint64 // likewise
 	Unrenewable  bool
 	AtOnce       bool // as AtOnceField
+	Dated        bool // a listing takes a serial, which those in earlier builds' logs must not
 }
 
 // Append appends the change's encoding to b.
@@ -85,7 +86,8 @@ func (c PartChange) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(c.LeasePart.Append(b), c.Replaces), c.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
-	return codec.AppendBool(codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable), c.AtOnce)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable), c.AtOnce)
+	return codec.AppendBool(b, c.Dated)
 }
 
 // ParsePartChange decodes what PartChange.Append wrote.
@@ -102,6 +104,7 @@ func ParsePartChange(b []byte) (PartChange, error) {
 		c.ListedAt, c.Unrenewable = r.Uint(), r.Bool()
 	}
 	c.AtOnce = r.Len() > 0 && r.Bool()
+	c.Dated = r.Len() > 0 && r.Bool()
 	return c, r.Err()
 }
 
@@ -147,7 +150,7 @@ type LeaseFacts struct {
 	Number    uint64
 	Home      string
 	GrantedAt int64  // the After of its lease, or 0 if that is not known
-	ListedAt  uint64 // the home's NextSerial when the part was listed or later, or 0 if that is not known
+	ListedAt  uint64 // the home's LastSerial when the part was listed or later, or 0 if that is not known
 	// Forgot is at least the ListedAt of any expired part that the shard no longer remembers, of the home that was named.
 	Forgot uint64
 
@@ -156,8 +159,8 @@ type LeaseFacts struct {
 	Unlisted bool   // the shard has been restored or recovered, so there may be other parts
 	Since    uint64 // a part with a lower Grant is of an earlier lease
 	Epoch    uint64
-	// NextSerial only grows, also in a restore or a recovery, so it dates listings. LostFrom is the earliest date of one that may have been lost, or 0.
-	NextSerial, LostFrom uint64
+	// LastSerial grows with each grant, listing, restore and recovery, so it dates listings. LostFrom is the earliest date of one that may have been lost, or 0.
+	LastSerial, LostFrom uint64
 	Unrenewable          bool // a part may have expired of which neither side has a record
 }
 
@@ -169,7 +172,7 @@ func (f LeaseFacts) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
 	b = f.Decider.Append(codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless), f.ListedAt), f.Forgot)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, f.NextSerial), f.LostFrom), f.Unrenewable)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, f.LastSerial), f.LostFrom), f.Unrenewable)
 }
 
 // ParseLeaseFacts decodes what LeaseFacts.Append wrote.
@@ -187,7 +190,7 @@ func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
 		f.Decider, f.Decides, f.Keyless = ReadLeasePart(&r), r.Bool(), r.Bool()
 	}
 	if r.Len() > 0 {
-		f.ListedAt, f.Forgot, f.NextSerial, f.LostFrom, f.Unrenewable = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+		f.ListedAt, f.Forgot, f.LastSerial, f.LostFrom, f.Unrenewable = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
 	}
 	return f, r.Err()
 }

@@ -51,7 +51,7 @@ const (
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 	OpLeaseReshare                 // only in earlier releases' logs
 	OpPartMake                     // PartChange of Home, Grant, Since, TTL, Left and Replaces, to a holder: makes a closed part; replies with its Number, as a varint
-	OpPartList                     // PartChange of LeasePart, Grant and Replaces, to the home; replies with the time that the lease has left and its NextSerial, as varints
+	OpPartList                     // PartChange of LeasePart, Grant, Replaces and Dated, to the home; replies with the time that the lease has left and its LastSerial, as varints
 	OpPartRenew                    // PartChange of Number, Left and ListedAt, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
 	OpPartEnd                      // PartChange of Number and AtOnce, to the holder: deletes the part and its keys. LeaseChanged means that it lacks the intent which Replaces names
 	OpPartsListed                  // PartChange of Grant, Epoch and Unrenewable, to the home: every shard has been searched for parts in that epoch
