@@ -223,6 +223,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [seventy-five-minutes-at-the-budget](seventy-five-minutes-at-the-budget.md): A shard ran for 75 minutes at its budget.
 - [what-the-fixes-cost](what-the-fixes-cost.md): The fixes after 29af93a were timed together.
 - [timing-a73b2fc1](timing-a73b2fc1.md): The fixes after 22ef8551 were timed together, on a host too busy to tell.
+- [timing-c73c3d8c](timing-c73c3d8c.md): They were timed again with the later fixes, and cost a few percent of CPU.
 - [timing-a2c29a8e](timing-a2c29a8e.md): These are all the timed runs of an earlier commit, the disturbed ones too.
 - [timing-29497ab6](timing-29497ab6.md): These are all the runs behind the manual's figures.
 - [earlier-figures](earlier-figures.md): These figures left the manual.
