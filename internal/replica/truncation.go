@@ -47,7 +47,9 @@ func (t *truncator) wantsSnapshot() bool {
 // declineLog serves POST /decline-log?after=N, by which a peer whose log ends there asks to be sent a snapshot, and not the later entries.
 func declineLog(c *core, r *http.Request) error {
 	after, err := strconv.ParseUint(r.FormValue("after"), 10, 64)
-	if err != nil || after < c.truncator.declined.Load() {
+	stats := c.store.Load().Stats()
+	shrunk := c.log.Sizes().Snapshot > 2*(stats.LiveBytes+stats.HistoryBytes) // so one that it was given may not have fitted
+	if err != nil || after < c.truncator.declined.Load() && !shrunk {
 		return err
 	}
 	through, err := c.log.EndSegment()

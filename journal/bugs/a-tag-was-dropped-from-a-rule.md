@@ -11,3 +11,6 @@ Saved files load as before.
 **Test.** `TestAnUnquotedExclamationMarkIsNotDropped`, whose eight bad rules all got no such refusal without it. The tester's script now has all seven of its rules refused. **Cost.** Such a file needs mending before `apply`.
 
 Seen on the way and left: `!!str` inside a merge (`<<`) does not make a value literal, so that rule is refused.
+
+**A second tester** got a lone `!` past that: in UTF-16, after a line break that is not `\n`, as `!<!>`, and on the line after an anchor. We now decode and count lines as YAML does.
+Five of the six cases of `TestALoneTagIsFoundHoweverTheFileIsWritten` failed before.

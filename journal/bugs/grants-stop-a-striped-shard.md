@@ -25,4 +25,4 @@ It had passed on fewer cores, where the ordering group does not outrun the strip
 
 **The third fix** gives each router a burst of 16,384 grants before the ration, as long as no stripe is that far behind. A flood spends it once, and gets no more until it has paused for 10 s.
 We did not make refused grants wait in the router: kube-apiserver holds a lock during a grant, for which all its Event writes wait.
-`TestABurstOfGrantsIsNotRationedUntilItIsSpent` covers it. **It cost** other tenants a slow moment at a flood's start.
+`TestABurstOfGrantsIsNotRationedUntilItIsSpent` covers it. **It cost** other tenants much of the second fix's gain at a flood's start. In an independent tester's four runs, on three cores of a very busy machine, the slowest quiet put took 2.8 to 4.8 s. None timed out, and two were refused.

@@ -1,8 +1,11 @@
 package topology
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func TestAnUnquotedExclamationMarkIsNotDropped(t *testing.T) {
@@ -26,6 +29,23 @@ func TestAnUnquotedExclamationMarkIsNotDropped(t *testing.T) {
 		}
 		if _, err := ParseSaved(text); err != nil {
 			t.Errorf("%s, as an earlier release saved it, gave %v", rule, err)
+		}
+	}
+}
+
+func TestALoneTagIsFoundHoweverTheFileIsWritten(t *testing.T) {
+	const rules = "tls: {dir: certs}\nadmission: {rules: [{deny: true, identity: %s}]}\n"
+	plain := fmt.Sprintf(rules, "! owner")
+	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(plain)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{
+		wide, "\ufeff" + plain, "# a\u2028# b\n" + plain, "# a\r# b\n" + plain,
+		fmt.Sprintf(rules, "!<!> owner"), fmt.Sprintf(rules, "&a\n  ! owner"),
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "YAML takes") {
+			t.Errorf("%q gave %v", text, err)
 		}
 	}
 }
