@@ -70,6 +70,7 @@ func TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision(t *testing.T) {
 	for _, port := range []string{"events", ""} { // on which the shard has the lease, and a part of it
 		left := revokeWithoutQuorum(cluster.Client(port))
 		for try := 0; left != nil && try < 2; try++ { // a replica that is starved for a second counts as down
+			t.Logf("on port %q, %v", port, left)
 			left = revokeWithoutQuorum(cluster.Client(port))
 		}
 		must(t, left)

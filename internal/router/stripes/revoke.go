@@ -18,24 +18,24 @@ const survivorWithin = time.Second
 
 // endLease submits a Revoke, or the end of a part. It never blocks.
 func (c *Client) endLease(w *session.Write) {
-	var leaderless []Shard
+	var unhealthy []Shard
 	for _, stripe := range c.stripes {
 		switch v := stripe.View(); {
 		case v.Healthy:
-		case v.Resting || v.Survives:
-			leaderless = append(leaderless, stripe)
+		case v.Resting || v.Survives || v.Leader != 0: // a leader may outlast its quorum for seconds
+			unhealthy = append(unhealthy, stripe)
 		default:
 			c.order.Submit(w)
 			return
 		}
 	}
 	submit := func() {
-		if c.keepUp(leaderless) {
+		if c.keepUp(unhealthy) {
 			w.Body = atOnce(w.Op, w.Body)
 		}
 		c.order.Submit(w)
 	}
-	if len(leaderless) == 0 {
+	if len(unhealthy) == 0 {
 		submit()
 	} else {
 		go submit()
