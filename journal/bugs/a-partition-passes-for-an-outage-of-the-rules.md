@@ -14,3 +14,6 @@ The gateway and its apiservers get the same messages in both, so they act alike.
 | **Write directly by the apiservers' last rules** | Chosen |
 
 **Test.** `TestAWebhookThatIsAddedBeyondAPartitionStopsDirectWrites` is the expected failure, with mock apiservers. It also checks that the webhook counts once the partition has healed.
+
+**Checked** by a reader who did not write it. The proof holds if the rules' shard is cut off from everything that the gateway reaches. It covers renewals, but not Events, which nobody promises to store in that outage.
+Nor does it cover a partition in which some router that the gateway reaches still hears that shard. In both, the table's second row still holds: the apiservers would store the same writes, so only refusing more than Kubernetes does would help.

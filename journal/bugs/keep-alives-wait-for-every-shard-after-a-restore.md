@@ -32,3 +32,6 @@ It therefore gives the same answer. B requires a confirmation in the first run, 
 | Skip the search after a whole restore, since a backup copies homes last and so lists every open part | The home cannot know that a silent shard was restored with it. The tester's case was a home that was restored alone |
 
 A is kept, since a client that is refused knows that its lock is in doubt. The wait ends with X's first answer, and leases granted since the restore never wait.
+
+**Checked** by a reader who did not write it. The proof holds, on its condition that a put needs only X and the home. It shows that no rule gives B in every run, and not that every wait is needed.
+The last row is the common case, and there the home lacks only the operator's word, since one flag restores a whole cluster and a single shard. B is a promise of 22ef8551's manual, so this stays a known issue.

@@ -33,3 +33,6 @@ The key is in the range that `recover` prints as in doubt.
 So it works, but it breaks what that test holds, and what the manual gives as a difference of stripes alone: a write gets the next revision, as in etcd.
 After every failover or restart, a client that compacts all but the last N revisions would drop its whole history, and one that looks for gaps in a watch would find one.
 That is plain use, while the bug takes an accepted loss of data. A smaller skip leaves a gap too, and no longer covers the longest uncommitted log.
+
+**Checked** by a reader who did not write it, and did not run the prototype. The proof holds while a leader may reuse its predecessor's revisions. The prototype shows that a fix exists, so dropping it is a choice, and no proof that none does.
+The choice is sound, since every failover would pay. 22ef8551's manual promises consecutive revisions only by implication, where it lists gaps as a difference of stripes. The test that failed allows a jump of 100.

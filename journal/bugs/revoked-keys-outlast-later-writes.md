@@ -28,3 +28,7 @@ No live process knows the lease's keys in that stripe, so the watch has passed R
 
 **Cost.** While a stripe has no leader, a Revoke takes two more reads, and up to 1 s more. A router that was not connected to the shard's stripes connects to them for it.
 If the survivor dies before routers have read the deletions, watches of ranges wait, as for any change that only dead replicas hold.
+
+**Checked** by a reader who did not write it. The proof holds for a stripe with no replica, if the Revoke must succeed and the watch must go on. 22ef8551's manual promises both, and says that such keys go when the stripe returns.
+The table lacks one option: the ordering group could know just which stripes have keys on a lease. Only a Revoke with keys in the dead stripe would then stop watches, so that narrows the first row's harm and does not end it.
+Nothing is proved for an expiry beside a survivor, which is simply open. The fix also [missed a survivor that still led](a-revoke-overlooked-a-leader-with-no-quorum.md).
