@@ -3,6 +3,15 @@
 Each file records one decision: the problem, the options with their numbers, and what failed. A file is true of the day on which it was written,
 and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file for each bug.
 
+These bugs' files also hold a key decision, or a proof that no fix keeps every promise:
+
+- [a-lease-outlives-an-unlisted-part](bugs/a-lease-outlives-an-unlisted-part.md): A lease whose part may be forgotten is not renewed.
+- [keep-alives-wait-for-every-shard-after-a-restore](bugs/keep-alives-wait-for-every-shard-after-a-restore.md): Only a silent shard knows whether a lease's keys there have expired.
+- [revoked-keys-outlast-later-writes](bugs/revoked-keys-outlast-later-writes.md): A Revoke has one revision only if a replica of each stripe keeps up.
+- [a-partition-passes-for-an-outage-of-the-rules](bugs/a-partition-passes-for-an-outage-of-the-rules.md): A gateway that is cut off goes by its apiservers' last rules.
+- [recover-gives-a-mutex-two-holders](bugs/recover-gives-a-mutex-two-holders.md): An election skips no revisions.
+- [a-starved-gateway-blames-its-apiservers](bugs/a-starved-gateway-blames-its-apiservers.md): The gateway times its apiservers by a clock that slows when it is starved.
+
 ## The job, and how it is measured
 
 - [the-job-and-its-number](the-job-and-its-number.md): The headline is events stored and delivered a second, and counts only inside the lease gate.
@@ -174,6 +183,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [an-upgrade-in-one-command](an-upgrade-in-one-command.md): Supervisors run their new program in their own place, and keep their processes.
 - [waiting-once-for-the-dead](waiting-once-for-the-dead.md): A command waits once for a machine that hangs, and `status` goes by the first copy of the file.
 - [commands-on-the-catalog](commands-on-the-catalog.md): A command commits one change and reports on it, and a dropped router ends itself.
+- [recovering-beside-a-silent-machine](recovering-beside-a-silent-machine.md): A recovery beside a silent machine takes two commands.
 - [members-that-are-never-reused](members-that-are-never-reused.md): A move adds a new member before it removes the old one.
 - [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.
 - [a-change-says-what-it-will-do](a-change-says-what-it-will-do.md): No change causes an outage unawares.
@@ -208,6 +218,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [the-parts-of-a-node](the-parts-of-a-node.md): So is consensus, and the simulation shows that no event moved.
 - [tests-that-lost-lines](tests-that-lost-lines.md): Tests that lost lines were compared for strictness.
 - [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): So were those that changed after 5fccd61.
+- [tests-changed-since-22ef8551](tests-changed-since-22ef8551.md): So were the tests and promises that changed after 22ef8551.
 - [the-manual-tried-afresh](the-manual-tried-afresh.md): A trial from the manual alone found that controllers must stop for a restore, and a dozen stumbles.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.
 - [ci-on-a-machine-that-lacks-its-cores](ci-on-a-machine-that-lacks-its-cores.md): Two tests measured wrongly, and others were starved.
