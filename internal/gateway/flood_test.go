@@ -245,25 +245,56 @@ func TestStalledUploadsOfStatusesHoldUpNoOther(t *testing.T) {
 	})
 }
 
-func TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers(t *testing.T) {
-	t.Parallel()
+// hangPool has a webhook hang for the statuses of a pool of nodes, after another node's status was answered.
+// It returns once the apiserver holds some of them. If wentWell, the last status of each was answered too.
+func hangPool(t *testing.T, nodes int, wentWell bool, some int64) *rig {
+	var held atomic.Int64
 	r := newRig(t)
-	a := r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
-		if strings.Contains(r.URL.Path, "/pool-") {
+	r.start(r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.RawQuery == "hang" {
+			held.Add(1)
 			<-r.Context().Done()
 		}
-	})
-	r.start(a)
-	for i := range 4 {
-		name := fmt.Sprint("pool-", i)
-		go r.client(issue(r.ca, time.Hour, "system:node:"+name, "system:nodes")).call("PATCH", "/api/v1/nodes/"+name+"/status", "{}")
+	}))
+	// A stall of the machine can make an answer slow, and the gateway goes by the last one.
+	promptly := func(node client, path string) {
+		eventually(t, "a prompt answer", func() bool {
+			began := time.Now()
+			node.call("PATCH", path, "{}").want(t, 200)
+			return time.Since(began) < time.Second
+		})
 	}
-	eventually(t, "the pool's statuses to arrive", func() bool { return a.served.Load() == 4 })
+	promptly(r.node(), otherPath+"/status")
+	pool := map[string]client{}
+	for i := range nodes {
+		name := fmt.Sprint("pool-", i)
+		path := "/api/v1/nodes/" + name + "/status"
+		if pool[path] = r.client(issue(r.ca, time.Hour, "system:node:"+name, "system:nodes")); wentWell {
+			promptly(pool[path], path)
+		}
+	}
+	for path, node := range pool {
+		go node.call("PATCH", path+"?hang", "{}")
+	}
+	eventually(t, "the pool's statuses to arrive", func() bool { return held.Load() >= some })
+	return r
+}
+
+func TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers(t *testing.T) {
+	t.Parallel()
+	r := hangPool(t, 20, false, 3)
+	time.Sleep(time.Second) // in which the rest would take their places
+	r.node().call("PATCH", otherPath+"/status", "{}").want(t, 200)
+}
+
+func TestTheFirstStatusesThatHangHoldUpNoOthers(t *testing.T) {
+	t.Parallel()
+	r := hangPool(t, 4, true, 4)
 	var symptom error
 	if got := r.node().call("PATCH", otherPath+"/status", "{}"); got.status == http.StatusTooManyRequests {
 		symptom = errors.New("another node's status got 429")
 	} else {
 		got.want(t, 200)
 	}
-	knownbug.Shows(t, "a hung webhook for some nodes' statuses", symptom)
+	knownbug.Shows(t, "a webhook that begins to hang for some nodes' statuses", symptom)
 }

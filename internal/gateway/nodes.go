@@ -40,18 +40,20 @@ func (r *request) window() *gate.Window {
 	return r.nodes.reads
 }
 
-// forwardInTurn lets a status wait for the rest of its patience. Any other request waits as long as its caller, as it would for the store.
+// forwardInTurn lets a status wait for the rest of its patience, and has the window judge it by its node's last one.
+// Any other request waits as long as its caller, as it would for the store.
 func (r *request) forwardInTurn() {
 	window := r.window()
 	if window == nil {
 		r.way.forward()
 		return
 	}
-	waiting, cancel := r.ctx, func() {}
+	waiting, cancel, sender := r.ctx, func() {}, uint64(0)
 	if r.Kind == apicall.Status {
+		sender = r.caller.ID
 		waiting, cancel = context.WithDeadline(r.ctx, r.began.Add(statusPolicy.Patience))
 	}
-	window.Enter(waiting, func(pass *gate.Pass) {
+	window.Enter(waiting, sender, func(pass *gate.Pass) {
 		cancel()
 		if r.pass = pass; pass == nil {
 			r.turn.Leave(false)

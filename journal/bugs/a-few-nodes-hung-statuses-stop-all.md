@@ -1,6 +1,6 @@
 # A few nodes' hung statuses stop all the others
 
-**Fixed for stalled uploads. Open for a webhook.** 22ef8551 has neither.
+**Fixed for stalled uploads, and for a webhook once it has hung for each of its nodes. Open until then.** 22ef8551 has neither.
 
 **Found by** an independent tester. While one node stalled four uploads of statuses with no Content-Length, 80 of 80 other statuses got 429.
 While a webhook hung for the statuses of a pool of 20 nodes, 56 and 61 of 80 did.
@@ -9,14 +9,28 @@ While a webhook hung for the statuses of a pool of 20 nodes, 56 and 61 of 80 did
 
 **Fix.** The gateway reads the whole body of any write that needs a window first. In the tester's case, none of 280 statuses then failed.
 
-**What is left.** Four statuses that wait for a webhook look like four that wait for the shard, and both kinds hold seats that forwarded renewals need. These were reasoned, and not built:
+The window also remembers whether each node's last status was answered within 2 s. Nodes that it does not know leave one place free, or an eighth of the widest window.
+Those whose last status hung leave twice that. The oldest waiter that there is a place for goes first. No place is added, so an outage holds no more requests than before.
+
+| A webhook hangs for 20 nodes. Statuses of 20 others that got 429, in one run each | Before | After |
+|---|---|---|
+| The tester's case, 28 s. The gateway has seen no status of the pool | 58 of 80 | 0 of 280 |
+| The same for 60 s, but each node of the pool has had a status answered, as in a running cluster | 134 of 180, to the end | 38 of 440, and none in the last 36 s |
+
+**What is left.** Four statuses of nodes that were well until now, and wait for a webhook, look like four that wait for the shard. Both kinds hold seats that forwarded renewals need.
+So the gateway learns of a pool only as its statuses hang, 4 to 16 at a time, and a larger pool takes longer. A new gateway that has had no answer yet keeps no place.
+These were reasoned, and not built:
 
 | Option | Verdict |
 |---|---|
 | One place for each node | Each node of the pool already has only one status under way |
 | Stop counting a request once a later one is answered | Four hung ones in a row let no later one in |
+| Send the statuses of nodes that hung through another window | They would hold up that window's writes, and nodes that the gateway does not know would still fill this one |
+| Always serve the prompt nodes first | Under overload, a new node would never get a status through |
+| Cancel a hung status to make room | It fails statuses that a slow webhook would have passed |
 | Stop counting hung requests while the gateway's own read of a Node is answered | The one to try. It needs a bound of its own, or a large pool takes the renewals' seats, and a forwarding gateway has no right to read Nodes |
 
-**Tests.** `TestStalledUploadsOfStatusesHoldUpNoOther`. `TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers` is the expected failure.
+**Tests.** `TestStalledUploadsOfStatusesHoldUpNoOther`, `TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers` and `TestSendersThatHaveHungLeavePlacesForTheOthers` fail without their fixes.
+`TestPromptSendersDoNotShutOutNewOnes` and `TestAnOutageNarrowsAWindowWhoeverSends` guard what the window did before. `TestTheFirstStatusesThatHangHoldUpNoOthers` is the expected failure.
 
-**Cost.** Such a write with no Content-Length counts as 3 MiB of its caller's room.
+**Cost.** Such a write with no Content-Length counts as 3 MiB of its caller's room. If all statuses take over 2 s, 12 are under way for each apiserver and no longer 16. A gateway remembers up to 131,072 nodes.

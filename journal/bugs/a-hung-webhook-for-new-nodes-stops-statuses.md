@@ -13,4 +13,4 @@ We did not make the window narrow only while the shard is down. A request that w
 It now fills the windows of statuses and registrations too, and has a status refused behind statuses.
 
 **Cost.** In an outage, kubelets' requests fill four windows of a gateway and no longer three. That is 16 of an apiserver's 73 seats, so by arithmetic it bears four gateways and no longer six.
-Nodes still join slowly behind a hung webhook. One that hangs for some nodes' statuses [still stops the others](a-few-nodes-hung-statuses-stop-all.md).
+Nodes still join slowly behind a hung webhook. One that hangs for some nodes' statuses [can still stop the others at first](a-few-nodes-hung-statuses-stop-all.md).

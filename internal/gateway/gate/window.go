@@ -7,71 +7,161 @@ import (
 	"time"
 )
 
-// leastWindow requests may be under way though the store answers none. They show when it is back.
-const leastWindow = 4
+const (
+	// leastWindow requests may be under way though the store answers none. They show when it is back.
+	leastWindow = 4
+	// hungAfter is well over what a busy apiserver takes.
+	hungAfter = 2 * time.Second
+	// mostRemembered senders take a few megabytes.
+	mostRemembered = 1 << 17
+)
+
+// A doubt is how likely a request is to hang, going by its sender's last one.
+type doubt int
+
+const (
+	lastWasPrompt doubt = iota
+	lastIsUnknown
+	lastHung
+	doubts
+)
 
 // A Window bounds how many requests of one sort the apiservers hold, however long those hang. Only the store's answers widen it,
-// so an outage finds it hardly wider than the need of the moment before. It is safe for concurrent use.
+// so an outage finds it hardly wider than the need of the moment before. A webhook may hang for only some senders,
+// so its last places are kept for those whose requests were answered. It is safe for concurrent use.
 type Window struct {
 	most int
 
-	mu         sync.Mutex
-	size, open int
-	waiting    list.List // of func(), which lets a request in
+	mu       sync.Mutex
+	size     int
+	open     map[*Pass]struct{}
+	waiting  [doubts]list.List // of *waiter
+	arrivals uint64
+	senders  map[uint64]doubt
+}
+
+type waiter struct {
+	arrival uint64
+	letIn   func()
 }
 
 // NewWindow returns a window that grows up to the given size.
-func NewWindow(most int) *Window { return &Window{most: most, size: leastWindow} }
+func NewWindow(most int) *Window {
+	return &Window{most: most, size: leastWindow, open: map[*Pass]struct{}{}, senders: map[uint64]doubt{}}
+}
 
 // A Pass is one request's part of a Window. It must be ended.
 type Pass struct {
 	window *Window
+	sender uint64
+	doubt  doubt
 	since  time.Time
 	ended  sync.Once
 }
 
-// Enter never waits. verdict gets a pass, or nil if ctx ends first. As with Join, it must not wait either.
-func (w *Window) Enter(ctx context.Context, verdict func(*Pass)) {
-	letIn := func() { verdict(&Pass{window: w, since: time.Now()}) }
+// Enter never waits. verdict gets a pass, or nil if ctx ends first. As with Join, it must not wait either. Sender 0 is not remembered.
+func (w *Window) Enter(ctx context.Context, sender uint64, verdict func(*Pass)) {
 	w.mu.Lock()
-	if w.open < w.size {
-		w.open++
+	pass := &Pass{window: w, sender: sender, doubt: w.doubtOf(sender)}
+	if w.hasPlace(pass.doubt) {
+		w.place(pass)
 		w.mu.Unlock()
-		letIn()
+		verdict(pass)
 		return
 	}
 	defer w.mu.Unlock()
-	waiter := w.waiting.PushBack(nil)
+	w.arrivals++
+	queue, waits := &w.waiting[pass.doubt], &waiter{arrival: w.arrivals}
+	queued := queue.PushBack(waits)
 	stop := context.AfterFunc(ctx, func() {
 		w.mu.Lock()
-		w.waiting.Remove(waiter)
+		queue.Remove(queued)
 		w.mu.Unlock()
 		verdict(nil)
 	})
-	waiter.Value = func() {
-		if stop() {
-			w.open++
-			go letIn()
+	waits.letIn = func() {
+		if queue.Remove(queued); stop() {
+			w.place(pass)
+			go verdict(pass)
 		}
 	}
+}
+
+func (w *Window) doubtOf(sender uint64) doubt {
+	if d, known := w.senders[sender]; known {
+		return d
+	}
+	return lastIsUnknown
+}
+
+// hasPlace keeps a place, or an eighth of the widest window, for each lesser doubt. Requests that are going well do not count
+// against that, or a steady stream of them would shut the doubted senders out.
+func (w *Window) hasPlace(d doubt) bool {
+	if len(w.open) >= w.size {
+		return false
+	}
+	if d == lastWasPrompt || len(w.senders) == 0 { // then there is nobody to keep one for
+		return true
+	}
+	mayHang, now := 0, time.Now()
+	for p := range w.open {
+		if p.doubt != lastWasPrompt || now.Sub(p.since) >= overdueAfter {
+			mayHang++
+		}
+	}
+	return mayHang < min(w.size-int(d), w.most-int(d)*w.most/8)
+}
+
+func (w *Window) place(p *Pass) {
+	p.since, w.open[p] = time.Now(), struct{}{}
 }
 
 // End takes whether the request got the store's answer. Later calls do nothing, nor do those on nil.
 func (p *Pass) End(answered bool) {
 	if p != nil {
-		p.ended.Do(func() { p.window.leave(answered, time.Since(p.since)) })
+		p.ended.Do(func() { p.window.leave(p, answered, time.Since(p.since)) })
 	}
 }
 
-func (w *Window) leave(answered bool, took time.Duration) {
+func (w *Window) leave(p *Pass, answered bool, took time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.open--; answered {
-		w.size = min(w.open+leastWindow, w.most)
+	if delete(w.open, p); answered {
+		w.size = min(len(w.open)+leastWindow, w.most)
 	} else if took >= overdueAfter {
 		w.size = max(w.size-1, leastWindow)
 	}
-	for w.open < w.size && w.waiting.Len() > 0 {
-		w.waiting.Remove(w.waiting.Front()).(func())()
+	if took >= hungAfter {
+		w.remember(p.sender, lastHung)
+	} else if answered {
+		w.remember(p.sender, lastWasPrompt)
 	}
+	for next := w.next(); next != nil; next = w.next() {
+		next.letIn()
+	}
+}
+
+func (w *Window) remember(sender uint64, d doubt) {
+	if sender == 0 {
+		return
+	}
+	if _, known := w.senders[sender]; !known && len(w.senders) >= mostRemembered {
+		for anyone := range w.senders {
+			delete(w.senders, anyone)
+			break
+		}
+	}
+	w.senders[sender] = d
+}
+
+// next returns the oldest waiter that there is a place for, or nil.
+func (w *Window) next() (oldest *waiter) {
+	for d := range doubts {
+		if front := w.waiting[d].Front(); front != nil && w.hasPlace(d) {
+			if first := front.Value.(*waiter); oldest == nil || first.arrival < oldest.arrival {
+				oldest = first
+			}
+		}
+	}
+	return oldest
 }
