@@ -60,3 +60,23 @@ A part takes 8 more bytes, and a snapshot three new kinds of record, from cluste
 **A bug in this fix,** found by an independent tester. At first only grants advanced the date, and we had accepted that as a cost. But 4,500 leases that were granted and only then used all had the date of the loss.
 So a restore that lost nothing made another lease unrenewable, and its key expired under keep-alives. Each listing now takes a serial of its own, so those that survive are all before the loss.
 The command has a flag for that, since earlier logs name their grants' serials. `TestListingsAfterTheLastGrantAreNotTakenForLost` failed without it.
+
+**A second bug in it,** from the same tester. We had argued that the lost parts stay the newest, since none is made while the home is down. But parts are made once it is back, and no search ends while any shard is down.
+4,500 new leases then pushed the older parts out, and their dates were past the loss too. So a recovery that lost nothing made every older lease unrenewable.
+
+| Way | Why not, or why |
+|---|---|
+| Record the answers of the holders that did answer | It is a race: the holder that overflows may be the one that the searching router cannot reach. It also needs state for each lease and holder |
+| Only ignore dates from after the recovery | New parts would still push out a few lost ones, and so fail every older lease |
+| Keep epochs apart, but only the home's earliest lost date | After a second recovery, all that was listed between the two would count as lost |
+| **Keep epochs apart on both sides** | A holder has a list, and a latest forgotten date, for each epoch of a home. The home keeps the span of dates that each recovery skipped |
+
+A lease is in doubt only if a forgotten date lies in a span from after its grant or its last search. A date from an epoch above the home's counts too, since a clock that is behind can cause that.
+
+**Cost.** A holder keeps the parts of four epochs, so up to 640 KiB a home, and scans them for each new part. Of older epochs it keeps one date each. A snapshot has one more kind of record.
+Two recoveries that are given the same epoch, which takes a wrong clock, cannot be told apart.
+
+The tester also read that a restore into other stripes copied neither the expired parts nor the lost dates, so that a search would find nothing. That was so, and both are now copied.
+
+**Tests.** `TestNewLeasesAfterARecoveryPushOutNoEarlierPart`, `TestALossCountsOnlyAgainstLeasesFromBeforeIt` and `TestARebuildKeepsWhatASearchForPartsNeeds` failed without the fix.
+`TestNewLeasesAndASecondRecoveryHideNoEarlierLoss` and `TestASecondRecoveryKnowsOfItsOwnLoss` guard against false keep-alives.

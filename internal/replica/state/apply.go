@@ -335,10 +335,9 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 	}
 	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
 		s.ordering.orphanStripes()
-		s.leases.noteLostListings()
+		s.leases.jumpSerials(epoch)
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
-		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions, s.leases.former.audited = sessions{}, nil
 		if recovered { // the lost entries may have had keep-alives
 			s.leases.renewAll(s.leases.now(), true)

@@ -188,17 +188,36 @@ func (ls *leases) mayHaveUnlisted(l lease) bool {
 	return ls.epoch != 0 && l.listed != ls.epoch+1
 }
 
-// noteLostListings comes before a new epoch. An earlier loss still counts while some lease awaits its search.
-func (ls *leases) noteLostListings() {
+// jumpSerials comes before a new epoch, and notes the dates that it skips. Earlier losses still count while some lease awaits its search.
+func (ls *leases) jumpSerials(epoch uint64) {
+	from := ls.lastSerial + 1
+	ls.lastSerial = max(ls.lastSerial+1<<epochShift, epoch<<epochShift)
 	if ls.version < datesListings {
 		return
 	}
+	if !ls.anyAwaitsSearch() {
+		ls.lost = nil
+	}
+	ls.lost = append(ls.lost, shardapi.LostDates{From: from, Before: ls.lastSerial >> epochShift << epochShift})
+}
+
+func (ls *leases) anyAwaitsSearch() bool {
 	for l := range ls.byID.Scan {
-		if ls.lostFrom != 0 && !l.isPart() && !l.closed && ls.mayHaveUnlisted(l) {
-			return
+		if !l.isPart() && !l.closed && ls.mayHaveUnlisted(l) {
+			return true
 		}
 	}
-	ls.lostFrom = ls.lastSerial + 1
+	return false
+}
+
+// lostSinceListed returns the losses since all of a lease's parts were last known to be listed.
+func (ls *leases) lostSinceListed(l lease) (lost []shardapi.LostDates) {
+	for _, dates := range ls.lost {
+		if dates.Before>>epochShift >= l.listed {
+			lost = append(lost, dates)
+		}
+	}
+	return lost
 }
 
 func (ls *leases) partsOf(id int64) (parts []shardapi.LeasePart) {

@@ -20,7 +20,7 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
 		Intent: ls.intents[id].name, Decider: ls.intents[id].decider, Decides: ls.intents[id].partDecides, GrantedAt: l.grantedAt,
-		ListedAt: l.listedAt, LastSerial: ls.lastSerial, LostFrom: ls.lostFrom, Unrenewable: l.unrenewable,
+		ListedAt: l.listedAt, LastSerial: ls.lastSerial, Unrenewable: l.unrenewable,
 	}
 	switch {
 	case !exists:
@@ -37,6 +37,7 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 		if f.Kind, f.Unlisted = shardapi.WholeLease, ls.mayHaveUnlisted(l); l.listed != 0 {
 			f.Since = l.serial
 		}
+		f.Lost = ls.lostSinceListed(l)
 	}
 	return f
 }

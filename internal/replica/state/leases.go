@@ -61,7 +61,7 @@ type leaseTables struct {
 	seals      map[int64]int64  // their numbers, by lease ID: see leaseseals.go
 	intents    map[int64]intent // by lease ID: see leaseintents.go
 	lastSerial uint64
-	lostFrom   uint64 // shardapi.LeaseFacts.LostFrom
+	lost       []shardapi.LostDates
 	former     formerLeases
 }
 

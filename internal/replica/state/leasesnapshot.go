@@ -25,14 +25,15 @@ const (
 	deciderRecord // of an intent before it, unless the home decides
 	listingRecord // of a lease before it, if that has a listedAt or is unrenewable
 	listedExpiredPartRecord
-	lostFromRecord byte = 38 // left out if it is 0
+	lostDatesRecord     byte = 38
+	forgottenPartRecord byte = 39
 )
 
 func (t *leaseTables) clone() leaseTables {
 	c := *t
 	c.byID, c.parts, c.numbered = t.byID.Copy(), t.parts.Copy(), slices.Clone(t.numbered)
 	c.expired, c.seals, c.former.endedSet = t.expired.clone(), maps.Clone(t.seals), nil
-	c.intents = maps.Clone(t.intents)
+	c.intents, c.lost = maps.Clone(t.intents), slices.Clone(t.lost)
 	return c
 }
 
@@ -83,8 +84,8 @@ func (t *leaseTables) write(out *blockWriter) {
 	for _, span := range t.numbered {
 		out.record(partNumbersRecord, int64(span.first), int64(span.last))
 	}
-	if t.lostFrom != 0 {
-		out.record(lostFromRecord, int64(t.lostFrom))
+	for _, dates := range t.lost {
+		out.record(lostDatesRecord, int64(dates.From), int64(dates.Before))
 	}
 	t.expired.write(out)
 	for p := range t.parts.Scan {
@@ -131,8 +132,11 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		l.listedAt, l.unrenewable = r.Uint(), r.Bool()
 		ls.set(l)
 		return ok
-	case lostFromRecord:
-		ls.lostFrom = r.Uint()
+	case lostDatesRecord:
+		ls.lost = append(ls.lost, shardapi.LostDates{From: r.Uint(), Before: r.Uint()})
+	case forgottenPartRecord:
+		date := r.Uint()
+		ls.expired.addForgotten(string(r.Bytes()), date)
 	case intentRecord:
 		id := r.Int()
 		ls.intents[id] = newIntent(r.Uint(), time.Duration(r.Int()))

@@ -31,6 +31,10 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s.moves.guard.MoveState, s.leases.lastSerial = source.moves.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
 	s.moves.guard.lapse(math.MaxInt64) // the run that would confirm a fence belongs to the old cluster, and so does its clock
 	s.leases.numbered = append(s.leases.numbered, source.leases.numbered...)
+	if s.stripe == nil {
+		s.leases.lost = append(s.leases.lost, source.leases.lost...)
+		s.leases.expired.addAll(source.leases.expired)
+	}
 	for l := range source.leases.byID.Scan {
 		switch l.date = source.leases.sparedThrough(l); {
 		case s.stripe != nil && l.closed:

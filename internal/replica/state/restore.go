@@ -155,7 +155,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		}
 		rs.session.outcomes = append(rs.session.outcomes, o)
 	case leaseRecord, datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord,
-		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord, lostFromRecord,
+		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord,
+		lostDatesRecord, forgottenPartRecord,
 		listedPartRecord, endedCopyRecord, sealRecord, auditRecord:
 		return s.leases.readRecord(rs.kind, r)
 	case moveStateRecord:

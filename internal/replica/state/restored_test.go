@@ -33,6 +33,23 @@ func TestARebuildLeavesOutAFreezeThatWouldLapse(t *testing.T) {
 	}
 }
 
+func TestARebuildKeepsWhatASearchForPartsNeeds(t *testing.T) {
+	source, result := savedWithLease(t), New()
+	defer result.Close()
+	source.version = datesListings
+	source.leases.jumpSerials(1)
+	for n := range uint64(mostExpiredParts + 1) {
+		source.leases.expired.add("home", expiredPart{id: int64(10 + n), number: 1 + n, listedAt: 1 + n})
+	}
+	if err := NewRebuild(result).AddLeases(source, nil); err != nil {
+		t.Fatal(err)
+	}
+	lost, expired, forgot := result.leases.facts(1, 0).Lost, result.leases.facts(11, 0), result.leases.expired.forgot("home")
+	if len(lost) != 1 || expired.Number != 2 || len(forgot) != 1 || forgot[0] != 1 {
+		t.Errorf("it has the lost dates %v, the expired part %d, and the forgotten dates %v", lost, expired.Number, forgot)
+	}
+}
+
 func TestAReplayKeepsALeaseThatMayHaveBeenRenewed(t *testing.T) {
 	s := savedWithLease(t)
 	if err := NewReplay([]*Store{s}).Finish(2, s.Moment(), Moment{Clock: s.clock + time.Minute}, nil); err != nil {

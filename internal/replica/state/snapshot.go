@@ -72,7 +72,8 @@ func sectionOf(kind byte) byte {
 	case outcomeRecord:
 		return sessionRecord
 	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, expiredPartRecord,
-		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord, lostFromRecord:
+		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord,
+		lostDatesRecord, forgottenPartRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
 		return endedCopyRecord

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -33,13 +34,30 @@ func (c *clients) overflow(h Home, whileLive func()) {
 		}
 	})
 	whileLive()
+	c.expireInHolders()
+	c.shards["a"].recoverFromSaved()
+}
+
+// churn uses more new leases in x than that remembers, and lets them expire. Their home loses nothing.
+func (c *clients) churn(h Home, firstID int64) {
+	c.runAlone(func(ctx context.Context) {
+		for id := range int64(manyLeases) {
+			c.grant(ctx, h, firstID+id, "")
+			c.put(ctx, h, firstID+id, "x")
+		}
+	})
+	c.expireInHolders()
+	c.shards["a"].save()
+}
+
+// expireInHolders stops the home's time, so that its leases outlast their parts.
+func (c *clients) expireInHolders() {
 	c.shards["a"].down = true
 	for range 20 { // an entry expires only so many
 		c.pass(ttl)
 	}
 	c.shards["x"].save()
 	c.shards["x"].restore()
-	c.shards["a"].recoverFromSaved()
 	c.shards["a"].down = false
 }
 
@@ -116,6 +134,83 @@ func TestListingsAfterTheLastGrantAreNotTakenForLost(t *testing.T) {
 		c.overflow(h, c.shards["a"].save)
 		if !c.isConfirmed(h, 1) {
 			t.Error("a lease with no part cannot be renewed, though nothing was lost")
+		}
+	})
+}
+
+func TestNewLeasesAfterARecoveryPushOutNoEarlierPart(t *testing.T) {
+	for recoveries := 1; recoveries <= 2; recoveries++ {
+		t.Run(fmt.Sprint(recoveries, " in a row"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, h := withSavedLease(t)
+				home := c.shards["a"]
+				c.runAlone(func(ctx context.Context) {
+					c.grant(ctx, h, 2, "")
+					home.save()
+					c.put(ctx, h, 2, "x")
+				})
+				for i := range recoveries {
+					home.recoverFromSaved()
+					c.churn(h, int64(i+1)*10_000)
+				}
+				if !c.isConfirmed(h, 1) {
+					t.Error("a lease with no part cannot be renewed, though only one listing was lost")
+				}
+				if c.isConfirmed(h, 2) {
+					t.Error("a keep-alive was confirmed, though the lease's key has expired")
+				}
+			})
+		})
+	}
+}
+
+func TestNewLeasesAndASecondRecoveryHideNoEarlierLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t)
+		c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
+		c.overflow(h, func() {})
+		c.churn(h, 10_000)
+		c.shards["a"].recoverFromSaved()
+		if c.isConfirmed(h, 1) {
+			t.Error("a keep-alive was confirmed, though the lease's key has expired")
+		}
+	})
+}
+
+func TestASecondRecoveryKnowsOfItsOwnLoss(t *testing.T) {
+	for _, clock := range []string{"right", "behind"} {
+		t.Run("the clock is "+clock, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, h := withSavedLease(t)
+				home := c.shards["a"]
+				beginEpoch := func(epoch uint64) {
+					home.run(shardapi.OpNewEpoch, codec.AppendBool(codec.AppendUint(nil, epoch), true))
+				}
+				if beginEpoch(100); clock == "right" {
+					home.save()
+				}
+				c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
+				if c.overflow(h, func() {}); clock == "behind" {
+					home.restore()
+					beginEpoch(50)
+				}
+				if c.isConfirmed(h, 1) {
+					t.Error("a keep-alive was confirmed, though the lease's key has expired")
+				}
+			})
+		})
+	}
+}
+
+func TestALossCountsOnlyAgainstLeasesFromBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t)
+		c.overflow(h, func() {})
+		c.runAlone(func(ctx context.Context) { c.grant(ctx, h, 2, "") })
+		c.shards["a"].save()
+		c.shards["a"].recoverFromSaved()
+		if !c.isConfirmed(h, 2) {
+			t.Error("a lease cannot be renewed, though nothing was lost since its grant")
 		}
 	})
 }

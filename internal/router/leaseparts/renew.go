@@ -2,6 +2,7 @@ package leaseparts
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +41,13 @@ func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
 // mayHaveForgotten reports whether a lease can have had a part that expired unlisted, and that its holder no longer remembers.
 // A part from after the loss is no proof against that, since a put makes one in place of any that is forgotten.
 func (h Home) mayHaveForgotten(lease, held shardapi.LeaseFacts) bool {
-	hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt < lease.LostFrom
-	return lease.LostFrom != 0 && held.Forgot >= lease.LostFrom && !hadIt && held.Fate != shardapi.PartEnded
+	return held.Fate != shardapi.PartEnded && slices.ContainsFunc(lease.Lost, func(lost shardapi.LostDates) bool {
+		hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt < lost.From
+		return !hadIt && slices.ContainsFunc(held.Forgot, func(date uint64) bool {
+			// A clock that is behind can begin an epoch below one that was lost.
+			return lost.Has(date) || date>>shardapi.EpochShift > lease.LastSerial>>shardapi.EpochShift
+		})
+	})
 }
 
 // search lists the parts that the home has lost track of. It fails unless every holder says whether it has one.

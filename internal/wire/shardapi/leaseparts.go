@@ -151,18 +151,32 @@ type LeaseFacts struct {
 	Home      string
 	GrantedAt int64  // the After of its lease, or 0 if that is not known
 	ListedAt  uint64 // the home's LastSerial when the part was listed or later, or 0 if that is not known
-	// Forgot is at least the ListedAt of any expired part that the shard no longer remembers, of the home that was named.
-	Forgot uint64
+	// Forgot has the latest ListedAt of the expired parts that the shard no longer remembers, for each epoch of the home that was named.
+	Forgot []uint64
 
 	// Of a home. Parts may outlast the lease, until a Revoke has reached them.
 	Parts    []LeasePart
 	Unlisted bool   // the shard has been restored or recovered, so there may be other parts
 	Since    uint64 // a part with a lower Grant is of an earlier lease
 	Epoch    uint64
-	// LastSerial grows with each grant, listing, restore and recovery, so it dates listings. LostFrom is the earliest date of one that may have been lost, or 0.
-	LastSerial, LostFrom uint64
-	Unrenewable          bool // a part may have expired of which neither side has a record
+	// LastSerial grows with each grant, listing, restore and recovery, so it dates listings.
+	LastSerial  uint64
+	Lost        []LostDates // since all the lease's parts were last known to be listed
+	Unrenewable bool        // a part may have expired of which neither side has a record
 }
+
+// LostDates are those of the listings that one restore or recovery may have lost. They end with an epoch.
+type LostDates struct{ From, Before uint64 }
+
+// Has reports whether a date is one of them.
+func (d LostDates) Has(date uint64) bool { return d.From <= date && date < d.Before }
+
+// Append appends their encoding to b.
+func (d LostDates) Append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(b, d.From), d.Before)
+}
+
+func readLostDates(r *codec.Reader) LostDates { return LostDates{r.Uint(), r.Uint()} }
 
 // Append appends the facts' encoding to b.
 func (f LeaseFacts) Append(b []byte) []byte {
@@ -171,8 +185,11 @@ func (f LeaseFacts) Append(b []byte) []byte {
 	b = codec.AppendBytes(codec.AppendUint(append(b, byte(f.Fate)), f.Number), f.Home)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
 	b = f.Decider.Append(codec.AppendInt(codec.AppendUint(b, f.Intent), f.GrantedAt))
-	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless), f.ListedAt), f.Forgot)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(b, f.LastSerial), f.LostFrom), f.Unrenewable)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBool(codec.AppendBool(b, f.Decides), f.Keyless), f.ListedAt), uint64(len(f.Forgot)))
+	for _, date := range f.Forgot {
+		b = codec.AppendUint(b, date)
+	}
+	return codec.AppendBool(appendList(codec.AppendUint(b, f.LastSerial), f.Lost), f.Unrenewable)
 }
 
 // ParseLeaseFacts decodes what LeaseFacts.Append wrote.
@@ -190,7 +207,8 @@ func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
 		f.Decider, f.Decides, f.Keyless = ReadLeasePart(&r), r.Bool(), r.Bool()
 	}
 	if r.Len() > 0 {
-		f.ListedAt, f.Forgot, f.LastSerial, f.LostFrom, f.Unrenewable = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Bool()
+		f.ListedAt, f.Forgot = r.Uint(), readList(&r, (*codec.Reader).Uint)
+		f.LastSerial, f.Lost, f.Unrenewable = r.Uint(), readList(&r, readLostDates), r.Bool()
 	}
 	return f, r.Err()
 }
