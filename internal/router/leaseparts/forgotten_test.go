@@ -2,19 +2,21 @@ package leaseparts
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
 // withSavedLease has a's survivor know of lease 1, and of no part.
-func withSavedLease(t *testing.T) (*clients, Home) {
-	c := &clients{newWorldAt(t, version.Newest, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
+func withSavedLease(t *testing.T, v version.Number) (*clients, Home) {
+	c := &clients{newWorldAt(t, v, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
 	h := Home{"a", c.reach, func() []string { return holders }, nil}
 	c.runAlone(func(ctx context.Context) { c.grant(ctx, h, 1, "") })
 	c.shards["a"].save()
@@ -71,7 +73,7 @@ func TestNoKeepAliveIsConfirmedHoweverManyUnlistedPartsHaveExpired(t *testing.T)
 	for _, first := range []string{"nothing", "a put", "a search", "another recovery"} {
 		t.Run(fmt.Sprint(first, " comes first"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, h := withSavedLease(t)
+				c, h := withSavedLease(t, version.Newest)
 				home := c.shards["a"]
 				c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
 				c.overflow(h, func() {})
@@ -115,7 +117,7 @@ func TestNoKeepAliveIsConfirmedHoweverManyUnlistedPartsHaveExpired(t *testing.T)
 // The event shard's memory is always full.
 func TestPartsThatAreForgottenButWereListedFailNoKeepAlive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, h := withSavedLease(t)
+		c, h := withSavedLease(t, version.Newest)
 		c.overflow(h, c.shards["a"].save)
 		if !c.isConfirmed(h, 1) {
 			t.Error("a lease with no part cannot be renewed")
@@ -125,7 +127,7 @@ func TestPartsThatAreForgottenButWereListedFailNoKeepAlive(t *testing.T) {
 
 func TestListingsAfterTheLastGrantAreNotTakenForLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, h := withSavedLease(t)
+		c, h := withSavedLease(t, version.Newest)
 		c.runAlone(func(ctx context.Context) {
 			for id := range int64(manyLeases) {
 				c.grant(ctx, h, 10+id, "")
@@ -142,7 +144,7 @@ func TestNewLeasesAfterARecoveryPushOutNoEarlierPart(t *testing.T) {
 	for recoveries := 1; recoveries <= 2; recoveries++ {
 		t.Run(fmt.Sprint(recoveries, " in a row"), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, h := withSavedLease(t)
+				c, h := withSavedLease(t, version.Newest)
 				home := c.shards["a"]
 				c.runAlone(func(ctx context.Context) {
 					c.grant(ctx, h, 2, "")
@@ -166,7 +168,7 @@ func TestNewLeasesAfterARecoveryPushOutNoEarlierPart(t *testing.T) {
 
 func TestNewLeasesAndASecondRecoveryHideNoEarlierLoss(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, h := withSavedLease(t)
+		c, h := withSavedLease(t, version.Newest)
 		c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
 		c.overflow(h, func() {})
 		c.churn(h, 10_000)
@@ -181,7 +183,7 @@ func TestASecondRecoveryKnowsOfItsOwnLoss(t *testing.T) {
 	for _, clock := range []string{"right", "behind"} {
 		t.Run("the clock is "+clock, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				c, h := withSavedLease(t)
+				c, h := withSavedLease(t, version.Newest)
 				home := c.shards["a"]
 				beginEpoch := func(epoch uint64) {
 					home.run(shardapi.OpNewEpoch, codec.AppendBool(codec.AppendUint(nil, epoch), true))
@@ -204,7 +206,7 @@ func TestASecondRecoveryKnowsOfItsOwnLoss(t *testing.T) {
 
 func TestALossCountsOnlyAgainstLeasesFromBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, h := withSavedLease(t)
+		c, h := withSavedLease(t, version.Newest)
 		c.overflow(h, func() {})
 		c.runAlone(func(ctx context.Context) { c.grant(ctx, h, 2, "") })
 		c.shards["a"].save()
@@ -212,5 +214,38 @@ func TestALossCountsOnlyAgainstLeasesFromBeforeIt(t *testing.T) {
 		if !c.isConfirmed(h, 2) {
 			t.Error("a lease cannot be renewed, though nothing was lost since its grant")
 		}
+	})
+}
+
+func TestNoKeepAliveIsConfirmedOverAForgottenPartBeforeFinalize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, version.Oldest)
+		c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
+		if c.keys() != 1 {
+			t.Fatal("the put failed")
+		}
+		if c.overflow(h, func() {}); c.keys() > 0 {
+			t.Fatal("some keys have not expired")
+		}
+		var confirmed error
+		if c.isConfirmed(h, 1) {
+			confirmed = errors.New("it was confirmed")
+		}
+		knownbug.Shows(t, "before finalize, a keep-alive succeeds over expired keys if over 4,096 first uses of leases were lost", confirmed)
+	})
+}
+
+func TestALeaseWithNoPartIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, version.Newest)
+		c.overflow(h, func() {})
+		var unconfirmed error
+		if !c.isConfirmed(h, 1) {
+			unconfirmed = errors.New("its keep-alive is not confirmed")
+		}
+		if lease := c.peek("a", 1); lease.Kind != shardapi.WholeLease || unconfirmed != nil && !lease.Unrenewable {
+			t.Fatalf("the lease is now %+v", lease)
+		}
+		knownbug.Shows(t, "a lease with no part cannot be renewed if over 4,096 first uses of leases were lost", unconfirmed)
 	})
 }
