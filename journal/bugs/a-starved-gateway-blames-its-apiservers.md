@@ -24,3 +24,6 @@ With 20 copies, 6 of 180 never arrived. One got 504 after 17 s. Five lost their 
 `TestEveryRenewalEndsWhenTheOnlyAPIServerFreezes` shows that both kinds of connection still end. `TestOneCallersResetsFailNobodyElse` has its case with gets back.
 
 **Cost.** A gateway whose goroutines wait over 30 ms for a turn notices a dead apiserver later, in proportion. The clock wakes the process 50 times a second. Neither was measured.
+
+**Two bugs in this fix,** found by an independent tester. Go's dialer shares only a deadline among a name's addresses, and the new context has none. So a name whose first machine had vanished was never reached, and renewals got 503 for good.
+A dial now has the wall clock's time-out again, and is repeated if that ends it first (`TestANamesSecondAddressIsTriedIfItsFirstIsSilent`). And a silent apiserver was logged as `context canceled` (`TestAProbeThatTimesOutSaysSo`). Both tests failed before.

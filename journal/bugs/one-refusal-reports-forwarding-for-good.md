@@ -9,3 +9,5 @@
 **Test.** `TestOnlyADenialIsReportedLongAfterTheLastRefusal`.
 
 **Cost.** The alert misses a shard that is down at a gateway that gets less than one write a minute for it.
+
+**A bug in this fix,** found by another independent tester. Only the first refusal was kept, so a denial that followed a passing one lapsed with it. A denial now takes its place. A new case of the test failed before.

@@ -14,7 +14,7 @@ const refusalLife = time.Minute
 
 // A refusal tells when a shard takes none of the gateway's writes, which no probe shows. It is safe for concurrent use.
 type refusal struct {
-	first    atomic.Pointer[error] // since a write was last stored
+	first    atomic.Pointer[error] // since a write was last stored, or the first denial
 	storedAt atomic.Int64          // in Unix seconds
 	lastAt   atomic.Int64          // of the latest refusal, likewise
 }
@@ -23,7 +23,9 @@ type refusal struct {
 func (r *refusal) learn(stored bool, err error) {
 	if errors.Is(err, store.ErrUnapplied) {
 		r.lastAt.Store(time.Now().Unix())
-		r.first.CompareAndSwap(nil, new(err))
+		if first := r.first.Load(); first == nil || errors.Is(err, store.ErrDenied) && !errors.Is(*first, store.ErrDenied) {
+			r.first.CompareAndSwap(first, new(err))
+		}
 	} else if now := time.Now().Unix(); stored && (r.storedAt.Load() != now || r.first.Load() != nil) {
 		r.storedAt.Store(now)
 		r.first.Store(nil)

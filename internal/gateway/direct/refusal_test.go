@@ -39,7 +39,10 @@ func TestAShardsRefusalStandsUntilAWriteIsStored(t *testing.T) {
 func TestOnlyADenialIsReportedLongAfterTheLastRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var passing, denial refusal
+		var denialAfterPassing refusal
 		denial.learn(false, store.ErrDenied)
+		denialAfterPassing.learn(false, store.ErrUnapplied)
+		denialAfterPassing.learn(false, store.ErrDenied)
 		for range 3 {
 			passing.learn(false, store.ErrUnapplied)
 			if time.Sleep(40 * time.Second); passing.cause() == nil {
@@ -48,6 +51,9 @@ func TestOnlyADenialIsReportedLongAfterTheLastRefusal(t *testing.T) {
 		}
 		if time.Sleep(time.Minute); passing.cause() != nil || denial.cause() == nil {
 			t.Errorf("it reports %v after a passing refusal, and %v after a denial", passing.cause(), denial.cause())
+		}
+		if err := denialAfterPassing.cause(); !errors.Is(err, store.ErrDenied) {
+			t.Errorf("it reports %v after a passing refusal and then a denial", err)
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -118,7 +119,9 @@ func (s *Server) request(ctx context.Context, method, path, body string) *http.R
 // ask returns the answer's status, or 0 if there is none. It decodes a success, unless answer is nil.
 func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err error) {
 	response, err := via.RoundTrip(r)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return 0, cmp.Or(context.Cause(r.Context()), err)
+	} else if err != nil {
 		return 0, err
 	}
 	defer response.Body.Close()

@@ -38,6 +38,7 @@ type Server struct {
 	General       bool
 	forLeases     bool
 	address, name string // to dial, and in its certificate
+	dialer        net.Dialer
 	loops         loops
 
 	transports  atomic.Pointer[transports]
@@ -108,7 +109,9 @@ func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error)
 func (s *Server) connect(ctx context.Context, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := awake.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", s.address)
+	dialer := s.dialer
+	dialer.Timeout = dialTimeout
+	tcp, err := awake.Dial(ctx, dialer, s.address)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
