@@ -88,3 +88,12 @@ func eventually(t *testing.T, what string, holds func() bool) {
 		}
 	}
 }
+
+// resumeAtEveryRouter resumes a shard's only replica, and waits until each router serves one of its keys. Until then a router may still take the shard for down.
+func resumeAtEveryRouter(t *testing.T, cluster *harness.Cluster, replica, key string) {
+	t.Helper()
+	cluster.Resume(replica)
+	for _, endpoint := range cluster.Endpoints("") {
+		expectServed(t, cluster.Dial(nil, endpoint), clientv3.OpGet(key))
+	}
+}

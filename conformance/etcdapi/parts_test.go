@@ -294,8 +294,7 @@ func TestALeaseWhosePartHasExpiredIsRenewedNoMore(t *testing.T) {
 	}
 	cluster.Pause("default-1")
 	eventually(t, "the keys to expire by themselves", func() bool { return get(t, client, podKey, clientv3.WithPrefix()).Count == 0 })
-	cluster.Resume("default-1")
-	get(t, client, defaultKey)
+	resumeAtEveryRouter(t, cluster, "default-1", defaultKey)
 	if alive, err := client.KeepAliveOnce(within(t), renewed); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		t.Errorf("a keep-alive gave %v, %v", alive, err)
 	}
@@ -339,7 +338,7 @@ func TestAShardThatIsDownFailsOnlyTheKeepAlivesOfLeasesThatItHasAPartOf(t *testi
 	if err := <-alone; !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 		t.Errorf("on a stream of its own, the keep-alive gave %v", err)
 	}
-	cluster.Resume("pods-1")
+	resumeAtEveryRouter(t, cluster, "pods-1", podKey)
 	if _, err := client.KeepAliveOnce(within(t), stuck); err != nil || get(t, client, podKey).Count == 0 {
 		t.Errorf("the lease has not outlasted the outage: %v", err)
 	}

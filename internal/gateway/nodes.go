@@ -40,8 +40,8 @@ func (r *request) window() *gate.Window {
 	return r.nodes.reads
 }
 
-// forwardInTurn lets a status wait for the rest of its patience, and has the window judge it by its node's last one.
-// Any other request waits as long as its caller, as it would for the store.
+// forwardInTurn lets a status wait for the rest of its patience. Any other request waits as long as its caller, as it would for the store.
+// The window judges a status or a read by its node's last one.
 func (r *request) forwardInTurn() {
 	window := r.window()
 	if window == nil {
@@ -49,8 +49,10 @@ func (r *request) forwardInTurn() {
 		return
 	}
 	waiting, cancel, sender := r.ctx, func() {}, uint64(0)
-	if r.Kind == apicall.Status {
+	if r.Kind == apicall.Status || r.method == http.MethodGet {
 		sender = r.caller.ID
+	}
+	if r.Kind == apicall.Status {
 		waiting, cancel = context.WithDeadline(r.ctx, r.began.Add(statusPolicy.Patience))
 	}
 	window.Enter(waiting, sender, func(pass *gate.Pass) {

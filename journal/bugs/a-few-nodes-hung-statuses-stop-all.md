@@ -34,3 +34,7 @@ These were reasoned, and not built:
 `TestPromptSendersDoNotShutOutNewOnes` and `TestAnOutageNarrowsAWindowWhoeverSends` guard what the window did before. `TestTheFirstStatusesThatHangHoldUpNoOthers` is the expected failure.
 
 **Cost.** Such a write with no Content-Length counts as 3 MiB of its caller's room. If all statuses take over 2 s, 12 are under way for each apiserver and no longer 16. A gateway remembers up to 131,072 nodes.
+
+**The same mistake for reads,** found by another independent tester. One faulty node kept 20 gets at a future version under way, and other nodes' cached gets had no answer in 10 s.
+A request whose sender has another under way now counts as one whose last hung, and reads have senders too. `TestOneSendersManyRequestsLeavePlacesForTheOthers` failed without that.
+It costs each window of reads the memory of its senders, and a node's second read at a time may wait sooner.

@@ -62,7 +62,7 @@ type Pass struct {
 // Enter never waits. verdict gets a pass, or nil if ctx ends first. As with Join, it must not wait either. Sender 0 is not remembered.
 func (w *Window) Enter(ctx context.Context, sender uint64, verdict func(*Pass)) {
 	w.mu.Lock()
-	pass := &Pass{window: w, sender: sender, doubt: w.doubtOf(sender)}
+	pass := &Pass{window: w, sender: sender, doubt: w.judge(sender)}
 	if w.hasPlace(pass.doubt) {
 		w.place(pass)
 		w.mu.Unlock()
@@ -87,7 +87,14 @@ func (w *Window) Enter(ctx context.Context, sender uint64, verdict func(*Pass)) 
 	}
 }
 
-func (w *Window) doubtOf(sender uint64) doubt {
+// judge takes a sender's last request for hung if that is still under way, so that one sender cannot fill the window.
+func (w *Window) judge(sender uint64) doubt {
+	for p := range w.open {
+		if sender != 0 && p.sender == sender {
+			p.doubt = lastHung
+			return lastHung
+		}
+	}
 	if d, known := w.senders[sender]; known {
 		return d
 	}

@@ -97,3 +97,20 @@ func TestAnOutageNarrowsAWindowWhoeverSends(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSendersManyRequestsLeavePlacesForTheOthers(t *testing.T) {
+	withWindow(t, func(t *testing.T, send func(uint64, uint64, time.Duration, bool) (*crowd, func())) {
+		_, stop := send(1, 1, 100*time.Millisecond, true)
+		time.Sleep(time.Second)
+		stop()
+		time.Sleep(time.Second)
+		for range 20 {
+			send(1, 1, 10*time.Second, false)
+		}
+		time.Sleep(time.Second)
+		others, _ := send(100, 3, 100*time.Millisecond, true)
+		if time.Sleep(time.Minute); others.refused.Load() > 0 {
+			t.Errorf("%d of the others' requests were refused", others.refused.Load())
+		}
+	})
+}
