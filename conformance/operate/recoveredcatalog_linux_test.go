@@ -2,6 +2,7 @@ package operate
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -289,6 +290,18 @@ func TestASplitWhoseEndTheCatalogForgotIsFinishedAgain(t *testing.T) {
 // forgetASplit recovers the catalog from c, which has missed a whole split. b is wiped, and a is off.
 // It also misses any more splits, each a prefix and a name.
 func forgetASplit(t *testing.T, more ...[]string) (_ *fleet, _ *clientv3.Client, onC string) {
+	return forgetChanges(t, func(f *fleet, client *clientv3.Client) {
+		f.change("split", sales, "sales")
+		for _, split := range more {
+			f.change("split", split[0], split[1], "--no-kubernetes")
+			put(t, client, split[0]+"a", "v")
+		}
+		put(t, client, sales+"a", "new")
+	})
+}
+
+// forgetChanges is forgetASplit for any changes, which are made once d has replaced c. d is wiped too.
+func forgetChanges(t *testing.T, change func(*fleet, *clientv3.Client)) (_ *fleet, _ *clientv3.Client, onC string) {
 	f, client := foundThree(t, "default")
 	put(t, client, sales+"a", "old")
 	f.change("check")
@@ -296,12 +309,7 @@ func forgetASplit(t *testing.T, more ...[]string) (_ *fleet, _ *clientv3.Client,
 	f.stop("c")
 	f.add("d")
 	f.change("replace-machine", "c", "d")
-	f.change("split", sales, "sales")
-	for _, split := range more {
-		f.change("split", split[0], split[1], "--no-kubernetes")
-		put(t, client, split[0]+"a", "v")
-	}
-	put(t, client, sales+"a", "new")
+	change(f, client)
 	put(t, client, "key", "v")
 	f.change("check")
 	write(t, f.ConfigFile, read(t, filepath.Join(onC, "cluster.yaml")))
@@ -363,4 +371,90 @@ func TestTwoSplitsOfOneShardThatTheCatalogForgotAreRecalled(t *testing.T) {
 	f.recoverOnC("--shard", "carts")
 	expect(t, client, shop+"a", "v")
 	expect(t, client, shop+"carts/a", "v")
+}
+
+// splitLone splits off a shard of one replica, and puts a key in it.
+func (f *fleet) splitLone(client *clientv3.Client, prefix, name string, flags ...string) {
+	f.change(append([]string{"split", prefix, name, "--replicas", "1", "--no-kubernetes"}, flags...)...)
+	write(f.t, f.ConfigFile, read(f.t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+	put(f.t, client, prefix+"a", "v")
+}
+
+func (f *fleet) moveLoneToA(shard string) {
+	if f.file().Replica(shard+"-1").Machine.Name != "a" {
+		f.change("move-replica", shard+"-1", "a")
+	}
+}
+
+// recoverWithout follows forgetChanges. a returns without any log of some lone shards, and the default shard is recovered.
+func (f *fleet) recoverWithout(lost ...string) {
+	for _, shard := range lost {
+		folders, _ := filepath.Glob(filepath.Join(f.Dir, "a", "*", shard+"-1*")) // the pattern is sound
+		for _, folder := range folders {
+			check(f.t, os.RemoveAll(folder))
+		}
+	}
+	f.start("a")
+	f.waitUntil("a to take the recovered file", func() bool { return f.fileOn("a").Shard(lost[0]) == nil })
+	f.awaitReplicasOn("c", "a", "b")
+	f.recoverOnC("--shard", "default")
+}
+
+func TestForgottenSplitsWithNoLogLeftBeginEmpty(t *testing.T) {
+	t.Parallel()
+	var withD string
+	f, client, onC := forgetChanges(t, func(f *fleet, client *clientv3.Client) {
+		f.splitLone(client, "/x/", "x")
+		f.splitLone(client, "/y/y/", "y")
+		f.splitLone(client, "/kept/", "kept", "--class", "bulk")
+		f.moveLoneToA("kept")
+		withD = read(t, filepath.Join(f.Dir, "a", "cluster.yaml"))
+	})
+	f.recoverWithout("x", "y")
+	split := func(args ...string) []string {
+		return append([]string{"split", "--no-kubernetes", "--config", f.ConfigFile}, args...)
+	}
+	lose := func(prefix, name string) []string { return split(prefix, name, "--accept-data-loss") }
+
+	write(t, f.ConfigFile, withD)
+	refused(t, f.Cluster, "do not answer (d)", lose("/x/", "x")...)
+	f.start("d")
+	refused(t, f.Cluster, "add --accept-data-loss", split("/x/", "x")...)
+	refused(t, f.Cluster, "not a prefix that default has given away", lose("/x/part/", "x")...)
+	refused(t, f.Cluster, "not a prefix that default has given away", lose("/y/", "y")...)
+	refused(t, f.Cluster, "a has a log of the forgotten shard kept", lose("/kept/", "other")...)
+	f.stop("d") // the catalog may give its port to a replica, since the machines share an address
+	write(t, f.ConfigFile, read(t, filepath.Join(onC, "cluster.yaml")))
+	run(t, f.Cluster, lose("/x/", "x")...)
+	run(t, f.Cluster, lose("/y/y/", "y")...)
+	run(t, f.Cluster, split("/kept/", "kept")...)
+	expect(t, client, "key", "v")
+	if kept := f.fileOn("c").Shard("kept"); len(kept.Wanted) != 1 || kept.Class != "bulk" {
+		t.Errorf("a bulk shard of one replica is recalled as %s, with %d", kept.Class, len(kept.Wanted))
+	}
+	for _, name := range []string{"x", "y", "kept"} {
+		f.recoverOnC("--shard", name)
+	}
+	expect(t, client, "/kept/a", "v")
+	if got := list(t, client, "/x/"); len(got.Kvs) != 0 {
+		t.Errorf("the shard that began empty has %v", got.Kvs)
+	}
+	put(t, client, "/x/a", "again")
+	run(t, f.Cluster, "backup", filepath.Join(t.TempDir(), "backup"), "--dir", onC)
+}
+
+func TestAForgottenSplitInsideOneWithNoLogLeftIsRecalled(t *testing.T) {
+	t.Parallel()
+	f, _, onC := forgetChanges(t, func(f *fleet, client *clientv3.Client) {
+		f.splitLone(client, "/x/", "outer")
+		f.splitLone(client, "/x/y/", "inner")
+		f.moveLoneToA("inner")
+	})
+	f.recoverWithout("outer")
+	refused(t, f.Cluster, "first repeat the split of outer", "split", "/x/y/", "inner", "--no-kubernetes", "--dir", onC)
+	out, err := f.Run("split", "/x/", "outer", "--no-kubernetes", "--accept-data-loss", "--dir", onC)
+	if err != nil && !strings.Contains(out, "has a log of the forgotten shard inner") {
+		t.Fatalf("the split fails in another way: %v\n%s", err, out)
+	}
+	knownbug.Shows(t, "of two nested splits that the catalog has forgotten, neither can be repeated if the first has no log left", err)
 }

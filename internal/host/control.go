@@ -22,6 +22,7 @@ import (
 //	POST /vouch?id=       start a shard's only replica, on an operator's word for its disk
 //	GET  /old-stripes     the file of ?shard='s stripes in ?edition=, if one of them is kept here
 //	GET  /idle-logs       the logs of ?group= that are here, and that no replica runs
+//	GET  /logs            the logs of every group that are here, running or not
 //	GET  /unlisted        the machines in the file that it was started with, and not in its copy
 //	GET  /connections     who is connected to the routers here
 //	GET  /restoration     which backup founded this directory, and which shards wait for others
@@ -42,6 +43,7 @@ func (l *Local) serveControl() error {
 	routes.Handle("POST /vouch", l.control(l.vouchForLoner))
 	routes.Handle("GET /old-stripes", adminserver.Answer(l.showOldStripes))
 	routes.Handle("GET /idle-logs", adminserver.Answer(l.showIdleLogs))
+	routes.Handle("GET /logs", adminserver.Answer(func(*http.Request) (any, error) { return l.standing.Load().site.logs() }))
 	routes.Handle("GET /unlisted", adminserver.Answer(func(*http.Request) (any, error) { return adminapi.UnlistedIn(l.own, l.clerk.Copy().Cluster), nil }))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
 	routes.Handle("GET "+restorationPath, adminserver.Answer(l.showRestoration))

@@ -36,7 +36,7 @@ func (s *site) labelForgottenSplits(before *site) error {
 }
 
 func labelOf(file *topology.Cluster, shard *topology.Shard) adminapi.SplitLabel {
-	label := adminapi.SplitLabel{Prefix: shard.Prefixes[0]}
+	label := adminapi.SplitLabel{Prefix: shard.Prefixes[0], Class: string(shard.Class), Replicas: len(shard.Wanted)}
 	for _, other := range file.Shards {
 		if other.Split == topology.SplitOff && other != shard &&
 			(other == shard.From || other.From == shard.From && strings.HasPrefix(other.Prefixes[0], label.Prefix)) {

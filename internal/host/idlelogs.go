@@ -19,7 +19,13 @@ import (
 // A recovered catalog can have forgotten that a replica moved. The machine that it moved to then has its log, and does not run it.
 
 // logsOf returns all the logs of a group in the site's directory. Of one member's that were set aside alike, the latest is last.
-func (s *site) logsOf(group string) (logs []adminapi.IdleLog, err error) {
+func (s *site) logsOf(group string) ([]adminapi.IdleLog, error) {
+	logs, err := s.logs()
+	return slices.DeleteFunc(logs, func(log adminapi.IdleLog) bool { return log.Group != group }), err
+}
+
+// logs is logsOf for every group.
+func (s *site) logs() (logs []adminapi.IdleLog, err error) {
 	for _, root := range []string{s.dir.path("moved"), s.dir.path("data")} {
 		entries, err := os.ReadDir(root)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -27,8 +33,8 @@ func (s *site) logsOf(group string) (logs []adminapi.IdleLog, err error) {
 		}
 		for _, entry := range slices.DeleteFunc(entries, isDropped) {
 			folder := filepath.Join(root, entry.Name())
-			if owner, _ := s.ownerOf(folder); owner.Replica != 0 && owner.Shard == group && !strings.HasPrefix(entry.Name(), keptPrefix) {
-				logs = append(logs, adminapi.IdleLog{Folder: folder, Member: owner.Replica, Split: splitLabelIn(folder)})
+			if owner, _ := s.ownerOf(folder); owner.Replica != 0 && !strings.HasPrefix(entry.Name(), keptPrefix) {
+				logs = append(logs, adminapi.IdleLog{Folder: folder, Group: owner.Shard, Member: owner.Replica, Split: splitLabelIn(folder)})
 			}
 		}
 	}

@@ -230,3 +230,9 @@ func SetEditions(running *Cluster) Edit {
 		return cmp.Or(err, set(top, "placement", places, ""))
 	}
 }
+
+// NamesAStripe reports whether a group's name is that of a stripe of one of c's shards, in any edition.
+func (c *Cluster) NamesAStripe(group string) bool {
+	parts := stripeReplicaPattern.FindStringSubmatch(replicaID(group, 1))
+	return parts != nil && c.Shard(parts[2]) != nil
+}

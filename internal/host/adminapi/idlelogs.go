@@ -14,6 +14,7 @@ import (
 // An IdleLog is a replica's log that a machine has, and does not run.
 type IdleLog struct {
 	Folder  string      `json:"folder"`
+	Group   string      `json:"group"`
 	Member  uint64      `json:"member"`
 	Machine string      `json:"-"`               // LatestIdleLogs sets it
 	Split   *SplitLabel `json:"split,omitempty"` // nil unless the machine ran it until it took a file without its shard
@@ -21,8 +22,10 @@ type IdleLog struct {
 
 // A SplitLabel says how a log's shard was split off, since a recovered catalog has forgotten that.
 type SplitLabel struct {
-	Prefix string   `json:"prefix"`
-	After  []string `json:"after,omitempty"` // the shards whose splits came first, and decided which keys this one took, or from whom
+	Prefix   string   `json:"prefix"`
+	Class    string   `json:"class,omitempty"`
+	Replicas int      `json:"replicas,omitempty"`
+	After    []string `json:"after,omitempty"` // the shards whose splits came first, and decided which keys this one took, or from whom
 }
 
 // IdleLogs asks a supervisor for those of a group. One of the last release cannot tell of any.
@@ -32,6 +35,14 @@ func (c *Client) IdleLogs(ctx context.Context, s Supervisor, group string) (logs
 	if err = c.Get(ctx, s.Address, "/idle-logs?group="+url.QueryEscape(group), &logs); StatusOf(err) == http.StatusNotFound {
 		return nil, nil
 	}
+	return logs, err
+}
+
+// Logs asks a supervisor for the logs of every group, also those that it runs. One of the last release fails.
+func (c *Client) Logs(ctx context.Context, s Supervisor) (logs []IdleLog, err error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	err = c.Get(ctx, s.Address, "/logs", &logs)
 	return logs, err
 }
 
