@@ -12,7 +12,7 @@
 **Not chosen.** To add the shard as copying would found an empty replica beside each log. To let any file add a shard whose split is done would drop the check against stranded keys, so the catalog has a request for it.
 A machine could set an abandoned log aside by itself, but that has writes which the recovery lost, and the operator should hear of them.
 
-**Left,** by reading. A log of the new shard must be left. [Two forgotten splits of one shard](two-forgotten-splits.md) were mended later.
+[Two forgotten splits of one shard](two-forgotten-splits.md), and [a split with no log left](a-forgotten-split-with-no-log-left.md), were mended later.
 
 **Tests.** `TestASplitThatTheCatalogForgotIsRecalled`, `TestANewShardRunsNoLogOfASplitThatARecoveryUndid`. Both failed without the fix.
 

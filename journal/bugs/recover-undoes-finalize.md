@@ -26,7 +26,7 @@ The order to begin empty carries it, so the first entry puts it in force.
 
 **Not chosen.** To recover at the build's newest version would close the way back for a cluster that was never finalized.
 
-**Limit.** If the catalog is recovered from before `finalize` too, no copy knows of it. The manual lists that with the other changes that a catalog can forget.
+**Limit.** If the catalog is recovered from before `finalize` too, no copy knows of it. That stays a known issue, which `TestARecoveryKeepsTheClusterVersionThoughTheCatalogMissedFinalizeToo` shows.
 A restored cluster's catalog, and that of `keyspace up`, begin with no version, but there every log has it from its founding.
 
 **Tests.** `TestARecoveryKeepsTheClusterVersionThoughEverySurvivorMissedFinalize` and `TestAShardThatBeginsEmptyHasTheClusterVersionAtOnce` failed without the fix.
