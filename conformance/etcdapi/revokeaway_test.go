@@ -2,6 +2,8 @@ package etcdapi
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
@@ -40,6 +43,17 @@ func TestNoRevisionAfterARevokeHasItsKeyInAStripeThatWasAway(t *testing.T) {
 	knownbug.Shows(t, "A revoked lease's keys can exist at a later write's revision, if no replica of their stripe answers", left)
 }
 
+func replicasOfStripe(cluster *harness.Cluster, stripe int) (leader string, followers []string) {
+	for _, r := range harness.Shard(cluster.WaitReady(), "events").Replicas {
+		if *r.Stripe == stripe && r.Role == "leader" {
+			leader = r.ID
+		} else if *r.Stripe == stripe {
+			followers = append(followers, r.ID)
+		}
+	}
+	return leader, followers
+}
+
 func TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
@@ -48,12 +62,7 @@ func TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision(t *testing.T) {
 		id := grant(t, client, 600)
 		expectServed(t, client, clientv3.OpPut(stranded, "", clientv3.WithLease(id)))
 		last := put(t, client, spared, "", clientv3.WithLease(id))
-		var followers []string
-		for _, r := range harness.Shard(cluster.WaitReady(), "events").Replicas {
-			if *r.Stripe == 1 && r.Role != "leader" {
-				followers = append(followers, r.ID)
-			}
-		}
+		_, followers := replicasOfStripe(cluster, 1)
 		cluster.Kill(followers...)
 		time.Sleep(2 * time.Second) // until the stripe counts as away
 		must(t, revokeOnce(within(t), client, id))
@@ -74,5 +83,56 @@ func TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision(t *testing.T) {
 			left = revokeWithoutQuorum(cluster.Client(port))
 		}
 		must(t, left)
+	}
+}
+
+func TestANewRouterFollowsAStripesLastReplicaThoughAnotherStripeHasNone(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := cluster.Client("events")
+	var leases []clientv3.LeaseID // several, since a replica that is starved for a second counts as down
+	for n := range 3 {
+		id := grant(t, client, 600)
+		expectServed(t, client, clientv3.OpPut(keyInStripe(1, n), "", clientv3.WithLease(id)))
+		leases = append(leases, id)
+	}
+	_, followers := replicasOfStripe(cluster, 1)
+	leader, others := replicasOfStripe(cluster, 2)
+	var routers []string
+	for _, r := range cluster.Status().Routers {
+		routers = append(routers, r.ID)
+	}
+	cluster.Kill(slices.Concat(followers, others, routers, []string{leader})...)
+	time.Sleep(3 * time.Second) // until both stripes count as away
+	cluster.Restart(routers...)
+	expectServed(t, client, clientv3.OpGet(keyInStripe(1, 0), clientv3.WithSerializable()))
+	expectServed(t, client, clientv3.OpPut(keyInStripe(0, 0), ""))
+	for n, id := range leases {
+		before := put(t, client, keyInStripe(0, 0), "")
+		must(t, revokeOnce(within(t), client, id))
+		put(t, client, keyInStripe(0, 0), "")
+		next := nextEvents(t, client.Watch(within(t), events, clientv3.WithPrefix(), clientv3.WithRev(before+1)), 1)[0]
+		if next.Type == clientv3.EventTypeDelete && string(next.Kv.Key) == keyInStripe(1, n) {
+			return
+		}
+		t.Logf("after a Revoke, a watch first got %v", next)
+	}
+	t.Error("each key outlives its Revoke's revision")
+}
+
+func TestARevokeStopsNoWatchIfAStripesLastReplicaCannotHearOfIt(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}, Faults: true})
+	client := cluster.Client("events")
+	id := grant(t, client, 600)
+	survivor, followers := replicasOfStripe(cluster, 1)
+	last := put(t, client, keyInStripe(1, 0), "") // so the survivor has the shard's revision
+	must(t, faults.For(filepath.Join(cluster.Dir, "run"), survivor).Set(faults.Unordered))
+	cluster.Kill(followers...)
+	time.Sleep(4 * time.Second) // until the stripe counts as away
+	must(t, revokeOnce(within(t), client, id))
+	later := put(t, client, keyInStripe(0, 0), "")
+	if got := nextEvents(t, client.Watch(within(t), events, clientv3.WithPrefix(), clientv3.WithRev(last+1)), 1)[0]; got.Kv.ModRevision != later {
+		t.Errorf("the watch got %v", got)
 	}
 }

@@ -188,7 +188,7 @@ func (c *core) beaconLocked(now time.Duration) shardapi.Beacon {
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
-		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
+		History: status.Name(), Epoch: status.Epoch, HasEpoch: true, Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Stalled: c.stripe != nil && c.stripe.lookout.stopped.Load(), LinkTaken: c.relayer.linkTaken(),
 		Dozing: c.role.dozing, Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),

@@ -306,6 +306,9 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 // catchUp readies the state for a read, and reports false if the read must be sent again. A linearizable one has waited for the
 // stripe's own log. It must also see those writes run, and all that the ordering group has decided for the shard.
 func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
+	if q.Op == shardapi.OpKeepUp {
+		return s.hearsFromOrder()
+	}
 	if !q.Linearizable {
 		behind := func() bool { return s.store.Load().Stats().Revision < q.MinRevision }
 		if behind() {
@@ -332,6 +335,12 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 			return false
 		}
 	}
+}
+
+// hearsFromOrder asks the ordering group for directives, and reports whether it answered and has a leader in reach.
+func (s *stripe) hearsFromOrder() bool {
+	began := s.now()
+	return s.awaitSignal(s.quick.Next().Done) && time.Duration(s.learnedAt.Load()) >= began && s.order.View().Healthy
 }
 
 // awaitAnswers waits briefly for the entries that are in the log to run, as long as a read is behind.

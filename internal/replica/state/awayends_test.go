@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
@@ -45,6 +46,39 @@ func TestARevokeHasOneRevisionInAStripeThatIsAway(t *testing.T) {
 	if endWhileAway(t, version.Newest, revoking(0)) == nil {
 		t.Error("a Revoke without the field, such as an earlier build's, does not replay as it ran")
 	}
+}
+
+func TestARevokeGivesNoRevisionToAnExceptedStripeThatIsAway(t *testing.T) {
+	for excepted := range 2 {
+		except := shardapi.StripesWhere(2, func(number int) bool { return number == excepted })
+		left := endWhileAway(t, version.Newest, func(s *stripedShard) {
+			revoke := etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, 1), shardapi.AtOnceField, 1)
+			s.do(shardapi.OpLeaseRevoke, etcdwire.AppendBytes(revoke, shardapi.ExceptField, []byte(except)), shardapi.OK)
+		})
+		same(t, "whether the first stripe's key is left", left != nil, excepted == 0)
+	}
+}
+
+func TestTheOrderingGroupNamesOnlyAnEpochInWhichAStripeServes(t *testing.T) {
+	s := newStripedShard(t, 2)
+	expect := func(when string, want shardapi.Code, epoch uint64) {
+		t.Helper()
+		reply := s.Read(shardapi.OpStripeEpoch, shardapi.Report{Stripe: 1}.Append(nil), nil)
+		if r := codec.NewReader(reply.Body); reply.Code != want || r.Uint() != epoch {
+			t.Errorf("%s, it answers %+v", when, reply)
+		}
+	}
+	expect("before any report", shardapi.StripeAway, 0)
+	s.settle()
+	s.pass(2 * awayAfter)
+	expect("while the stripe is away", shardapi.OK, 0)
+	s.recoverStripe(s.stripes[1], s.stripes[1].disk())
+	s.settle()
+	expect("after the stripe's recovery", shardapi.OK, 1)
+	s.recoverOrder(s.disk())
+	expect("after its own recovery", shardapi.StripeAway, 0)
+	s.settle()
+	expect("once the stripes have rejoined", shardapi.OK, 2)
 }
 
 func TestARevokeBeforeFinalizeHasOneRevisionInAStripeThatIsAway(t *testing.T) {

@@ -98,7 +98,7 @@ func (ls *leases) revoke(id int64, request []byte) shardapi.Code {
 	case !ls.meets(id, field(request, sealField)) || !ls.hasIntent(id, uint64(field(request, shardapi.IntentField))):
 		return shardapi.LeaseChanged
 	}
-	if ls.endAtOnce(l, field(request, shardapi.AtOnceField) != 0); slices.ContainsFunc(ls.partsOf(id), isTimed) {
+	if ls.endAtOnce(l, field(request, shardapi.AtOnceField) != 0, shardapi.StripeSet(etcdwire.Bytes(request, shardapi.ExceptField))); slices.ContainsFunc(ls.partsOf(id), isTimed) {
 		l.closed = true
 		ls.set(l)
 	}

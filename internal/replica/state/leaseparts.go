@@ -143,7 +143,7 @@ func (ls *leases) endPart(p shardapi.PartChange) {
 		ls.set(part)
 		ls.dropIntent(p.ID)
 	default:
-		ls.endAtOnce(part, p.AtOnce)
+		ls.endAtOnce(part, p.AtOnce, p.Except)
 	}
 }
 

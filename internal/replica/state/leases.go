@@ -148,10 +148,10 @@ func (ls *leases) remove(id int64) {
 }
 
 // end deletes a lease, and its keys in one revision, and returns their number. Its parts stay listed.
-func (ls *leases) end(l lease) int64 { return ls.endAtOnce(l, false) }
+func (ls *leases) end(l lease) int64 { return ls.endAtOnce(l, false, "") }
 
-// endAtOnce is end with the choice of shardapi.AtOnceField.
-func (ls *leases) endAtOnce(l lease, atOnce bool) int64 {
+// endAtOnce is end with the choices of shardapi.AtOnceField and ExceptField.
+func (ls *leases) endAtOnce(l lease, atOnce bool, except shardapi.StripeSet) int64 {
 	switch ls.remove(l.id); {
 	case l.closed:
 		return 0
@@ -159,7 +159,7 @@ func (ls *leases) endAtOnce(l lease, atOnce bool) int64 {
 		if ls.db.HasKeys(l.id) { // from before it had stripes
 			ls.db.DeleteLeased(l.id, ls.revision+1)
 		}
-		ls.ordering.announceLeaseEnd(l.id, atOnce && ls.version >= wholeRevokes)
+		ls.ordering.announceLeaseEnd(l.id, atOnce && ls.version >= wholeRevokes, except)
 		return 0
 	}
 	return ls.deleteKeysOf(l.id)

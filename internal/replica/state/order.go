@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -263,8 +264,8 @@ func (o *ordering) announceLease(began lease) {
 }
 
 // announceLeaseEnd deletes a lease's keys in one revision, except those of a stripe that is away.
-// With atOnce it does so there too: see shardapi.AtOnceField. One that rejoins keeps no history from before.
-func (o *ordering) announceLeaseEnd(id int64, atOnce bool) {
+// With atOnce it does so there too: see shardapi.AtOnceField and ExceptField. One that rejoins keeps no history from before.
+func (o *ordering) announceLeaseEnd(id int64, atOnce bool, except shardapi.StripeSet) {
 	o.advance()
 	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: o.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
 	for i := range o.ledgers {
@@ -272,7 +273,7 @@ func (o *ordering) announceLeaseEnd(id int64, atOnce bool) {
 		switch _, neverTold := l.owedLeases[id]; {
 		case neverTold:
 			delete(l.owedLeases, id)
-		case l.rejoins() || l.away(o.clock) && !atOnce:
+		case l.rejoins() || l.away(o.clock) && (!atOnce || except.Has(i)):
 			l.owedEnds = append(l.owedEnds, id)
 		default:
 			l.issueChange(ended)
@@ -336,6 +337,21 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 		d.Revision, d.Compacted, d.Owed = s.revision, s.compacted, s.ordering.owes(l)
 	}
 	x.out = d.Append(x.out)
+	return shardapi.OK
+}
+
+// appendStripeEpoch names no epoch for a stripe that has yet to report, as after a restore, or to rejoin.
+func (x *execution) appendStripeEpoch(report []byte) shardapi.Code {
+	o := &x.store.ordering
+	r, err := shardapi.ParseReport(report)
+	l := o.ledgerOf(&r)
+	switch {
+	case err != nil || l == nil:
+		return shardapi.Malformed
+	case r.Edition.Number != o.serving || l.ordered.Index == 0 || l.rejoins():
+		return shardapi.StripeAway
+	}
+	x.out = codec.AppendUint(x.out, l.epoch)
 	return shardapi.OK
 }
 

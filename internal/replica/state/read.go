@@ -169,6 +169,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.readGets(body)
 	case shardapi.OpDirectives:
 		return x.appendDirectives(body)
+	case shardapi.OpStripeEpoch:
+		return x.appendStripeEpoch(body)
 	case shardapi.OpFrontier:
 		return x.appendFrontier()
 	case shardapi.OpEditions:
@@ -183,7 +185,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.measureRange(body)
 	case shardapi.OpLookUp:
 		return x.lookUp(body)
-	case shardapi.OpRevision:
+	case shardapi.OpRevision, shardapi.OpKeepUp:
 		return shardapi.OK
 	case shardapi.OpMoveState:
 		x.out = x.store.moves.guard.Append(x.out)

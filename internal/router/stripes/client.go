@@ -63,11 +63,23 @@ func connectEdition(o shardclient.Options, groups []*topology.Shard, connect fun
 	order := connect(o)
 	var stripes []Shard
 	for _, o.Shard = range groups {
+		o.Epoch = epochOf(o.Shard, order)
 		stripes = append(stripes, connect(o))
 	}
 	c := New(order, stripes, roundGap(o.Docket, groups[0]))
 	c.edition = groups[0].Edition.Number
 	return c
+}
+
+// epochOf returns a stripe's shardclient.Options.Epoch. It takes the word of a leader that commits, as a Client does for its own group.
+func epochOf(stripe *topology.Shard, order Shard) func(context.Context) (uint64, bool) {
+	return func(ctx context.Context) (uint64, bool) {
+		led := order.View().Healthy
+		reply := order.Read(ctx, shardclient.Read{Op: shardapi.OpStripeEpoch, Body: shardapi.Report{Edition: stripe.Edition, Stripe: stripe.Stripe}.Append(nil)})
+		r := codec.NewReader(reply.Body)
+		epoch := r.Uint()
+		return epoch, led && order.View().Healthy && reply.Code == shardapi.OK && r.Err() == nil
+	}
 }
 
 // ForCommand is Connect for an operator's command, which has no log.

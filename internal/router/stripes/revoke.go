@@ -3,6 +3,7 @@ package stripes
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -12,55 +13,56 @@ import (
 )
 
 // A stripe with no quorum can still delete a revoked lease's keys at the Revoke's revision, if one of its replicas keeps up with
-// the ordering group. If none does, that would stop every watch of a range. Only a router sees which it is, so it sets shardapi.AtOnceField.
+// the ordering group. If none does, that would stop every watch of a range. Only a router sees which it is, so it sets shardapi.AtOnceField,
+// and excepts each stripe of which it has no proof. A healthy one that is away is cut off from the ordering group.
 
 const survivorWithin = time.Second
 
 // endLease submits a Revoke, or the end of a part. It never blocks.
 func (c *Client) endLease(w *session.Write) {
-	var unhealthy []Shard
-	for _, stripe := range c.stripes {
-		switch v := stripe.View(); {
-		case v.Healthy:
-		case v.Resting || v.Survives || v.Leader != 0: // a leader may outlast its quorum for seconds
-			unhealthy = append(unhealthy, stripe)
-		default:
-			c.order.Submit(w)
-			return
+	var doubted []int
+	for number, stripe := range c.stripes {
+		if v := stripe.View(); !v.Advancing && (v.Resting || v.Survives || v.Leader != 0) { // a leader may outlast its quorum for seconds
+			doubted = append(doubted, number)
 		}
 	}
-	submit := func() {
-		if c.keepUp(unhealthy) {
-			w.Body = atOnce(w.Op, w.Body)
+	if len(doubted) == 0 {
+		c.order.Submit(w)
+		return
+	}
+	go func() {
+		if keeps := c.keepUp(doubted); slices.Contains(keeps, true) {
+			w.Body = atOnce(w.Op, w.Body, shardapi.StripesWhere(len(keeps), func(number int) bool { return !keeps[number] }))
 		}
 		c.order.Submit(w)
-	}
-	if len(unhealthy) == 0 {
-		submit()
-	} else {
-		go submit()
-	}
+	}()
 }
 
-// keepUp reports whether a replica of each of some stripes reaches the shard's revision.
-func (c *Client) keepUp(stripes []Shard) bool {
-	if len(stripes) == 0 {
-		return true
-	}
+// keepUp asks some stripes. It reports, for each of the shard's, whether a replica heard from the ordering group and reached the shard's revision.
+func (c *Client) keepUp(numbers []int) []bool {
 	ctx, cancel := context.WithTimeout(c.ctx, survivorWithin)
 	defer cancel()
 	f, reply := c.readFrontier(ctx, shardclient.Read{})
-	return reply.Code == shardapi.OK && !slices.ContainsFunc(stripes, func(stripe Shard) bool {
-		return stripe.Read(ctx, shardclient.Read{Op: shardapi.OpRevision, MinRevision: f.Revision}).Code != shardapi.OK
-	})
+	if reply.Code != shardapi.OK {
+		return nil
+	}
+	keeps := make([]bool, len(c.stripes))
+	var asking sync.WaitGroup
+	for _, number := range numbers {
+		asking.Go(func() {
+			keeps[number] = c.stripes[number].Read(ctx, shardclient.Read{Op: shardapi.OpKeepUp, MinRevision: f.Revision}).Code == shardapi.OK
+		})
+	}
+	asking.Wait()
+	return keeps
 }
 
-func atOnce(op shardapi.Op, body []byte) []byte {
+func atOnce(op shardapi.Op, body []byte, except shardapi.StripeSet) []byte {
 	if op == shardapi.OpLeaseRevoke {
-		return etcdwire.AppendInt(slices.Clip(body), shardapi.AtOnceField, 1)
+		return etcdwire.AppendBytes(etcdwire.AppendInt(slices.Clip(body), shardapi.AtOnceField, 1), shardapi.ExceptField, []byte(except))
 	}
 	change, err := shardapi.ParsePartChange(body)
-	if change.AtOnce = true; err != nil {
+	if change.AtOnce, change.Except = true, except; err != nil {
 		return body // which the ordering group refuses
 	}
 	return change.Append(nil)

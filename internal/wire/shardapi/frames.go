@@ -197,6 +197,8 @@ type Beacon struct {
 	Voteless           bool          // it is joining or leaving the group
 	Stalled            bool          // it leads a stripe that has run no entry for seconds
 	Dozing             bool          // the next beacon may take DozeFor longer than usual
+	Epoch              uint64        // of its History
+	HasEpoch           bool          // an earlier release's beacon has none
 }
 
 // DozeFor is how much further apart a stripe's beacons and reports are while nobody uses it.
@@ -211,7 +213,10 @@ func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.LinkTaken)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
+	if b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes); n.HasEpoch {
+		b = codec.AppendUint(b, n.Epoch)
+	}
+	return b
 }
 
 // ParseBeacon decodes what Beacon.Append wrote.
@@ -224,6 +229,9 @@ func ParseBeacon(b []byte) (Beacon, error) {
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), LinkTaken: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
+	}
+	if n.HasEpoch = r.Len() > 0; n.HasEpoch {
+		n.Epoch = r.Uint()
 	}
 	return n, r.Err()
 }

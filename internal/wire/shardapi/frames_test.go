@@ -36,6 +36,8 @@ func TestRoundTrips(t *testing.T) {
 	roundTrip(t, ParseReadRequest, ReadRequest{ID: 1, Op: OpRange, Linearizable: true, MinRevision: 2, Reign: Reign{4, 3, 4, 5, 6}, Body: body})
 	roundTrip(t, ParseReadAnswer, ReadAnswer{ID: 1, Reply: reply})
 	roundTrip(t, ParseBeacon, Beacon{History: 1, Term: 2, Index: 3, Serving: true, Healthy: true, Clock: 4, Revision: 6, Bytes: 7, BudgetBytes: 8, SilentFor: 9, Roster: 10, Voters: 3, Voteless: true})
+	roundTrip(t, ParseBeacon, Beacon{History: 1, Epoch: 2, HasEpoch: true})
+	roundTrip(t, ParsePartChange, PartChange{AtOnce: true, Except: "\x00\x05"})
 	roundTrip(t, ParsePage, Page{Count: 1, More: true, Items: 2, Next: body, Ahead: []Cut{{3, body}}, KVs: body})
 	roundTrip(t, ParseDemand, Demand{Flows: 1, RoundTrip: 2000})
 	roundTrip(t, ParseGrant, Grant{Credit: 1, Rate: 2, Slowest: Disk})

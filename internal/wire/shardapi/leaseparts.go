@@ -20,6 +20,8 @@ func IsDefaultShardsID(id int64) bool { return id&^(DefaultShardsIDs-1) == First
 
 // Routers add these fields to etcd's requests about leases.
 const (
+	// ExceptField of a revoke has the StripeSet to which its AtOnceField does not apply.
+	ExceptField = 8
 	// AtOnceField of a revoke, if it is set, gives the lease's end its revision in stripes that are away too.
 	AtOnceField = 9
 	// GrantField of a revoke, unless it is 0, is one more than the LeaseFacts.Grant that the lease must have.
@@ -77,8 +79,9 @@ type PartChange struct {
 	After        int64  // as in LeaseFacts
 	ListedAt     uint64 // likewise
 	Unrenewable  bool
-	AtOnce       bool // as AtOnceField
-	Dated        bool // a listing takes a serial, which those in earlier builds' logs must not
+	AtOnce       bool      // as AtOnceField
+	Except       StripeSet // as ExceptField
+	Dated        bool      // a listing takes a serial, which those in earlier builds' logs must not
 }
 
 // Append appends the change's encoding to b.
@@ -87,7 +90,10 @@ func (c PartChange) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left)), c.After)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendUint(b, c.ListedAt), c.Unrenewable), c.AtOnce)
-	return codec.AppendBool(b, c.Dated)
+	if b = codec.AppendBool(b, c.Dated); c.Except != "" {
+		b = codec.AppendBytes(b, string(c.Except))
+	}
+	return b
 }
 
 // ParsePartChange decodes what PartChange.Append wrote.
@@ -104,7 +110,9 @@ func ParsePartChange(b []byte) (PartChange, error) {
 		c.ListedAt, c.Unrenewable = r.Uint(), r.Bool()
 	}
 	c.AtOnce = r.Len() > 0 && r.Bool()
-	c.Dated = r.Len() > 0 && r.Bool()
+	if c.Dated = r.Len() > 0 && r.Bool(); r.Len() > 0 {
+		c.Except = StripeSet(r.Bytes())
+	}
 	return c, r.Err()
 }
 

@@ -53,7 +53,7 @@ const (
 	OpPartMake                     // PartChange of Home, Grant, Since, TTL, Left and Replaces, to a holder: makes a closed part; replies with its Number, as a varint
 	OpPartList                     // PartChange of LeasePart, Grant, Replaces and Dated, to the home; replies with the time that the lease has left and its LastSerial, as varints
 	OpPartRenew                    // PartChange of Number, Left and ListedAt, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
-	OpPartEnd                      // PartChange of Number and AtOnce, to the holder: deletes the part and its keys. LeaseChanged means that it lacks the intent which Replaces names
+	OpPartEnd                      // PartChange of Number, AtOnce and Except, to the holder: deletes the part and its keys. LeaseChanged means that it lacks the intent which Replaces names
 	OpPartsListed                  // PartChange of Grant, Epoch and Unrenewable, to the home: every shard has been searched for parts in that epoch
 	OpLiftSeals                    // no body; a leader's own, if seals have lapsed
 	OpSeal                         // PartChange of Grant, to the home, or of LeasePart and Left, to a holder. Replies with a varint which, unless it is 0, lifts the seal as Replaces

@@ -17,14 +17,16 @@ const (
 
 // Reads that only an ordering group answers.
 const (
-	OpDirectives Op = iota + 100 // Report, of which only Edition, Stripe and Done count; replies with Directives
-	OpFrontier                   // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
+	OpDirectives  Op = iota + 100 // Report, of which only Edition, Stripe and Done count; replies with Directives
+	OpFrontier                    // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
+	OpStripeEpoch                 // Report, of which only Edition and Stripe count; replies with the epoch in which that stripe serves, as a varint, or StripeAway
 )
 
 // Reads that only a stripe is asked.
 const (
 	OpMeasure Op = iota + 104 // etcd's Range; replies with about the size of its key-values, as an Int
 	OpLookUp                  // Lookup; replies with the key-values of its first keys, up to about a page
+	OpKeepUp                  // as OpRevision, but the replica must first hear from the ordering group
 )
 
 // Outcomes in a striped shard. They changed no key.

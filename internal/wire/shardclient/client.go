@@ -25,6 +25,8 @@ import (
 const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
+	// View.Advancing lasts this long after a beacon with a new index. An idle leader commits more often.
+	advancingFor = 750 * time.Millisecond
 
 	// The housekeeper's ticks. A router has many Clients of a wide shard, so theirs are slower.
 	busyTick, wideTick, idleTick = 5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
@@ -51,12 +53,15 @@ type Options struct {
 	Reports bool
 	// OwnBytes bounds the values that the Client keeps of its writes and gets, so that replicas need not send them. With 0 it keeps none.
 	OwnBytes int64
+	// Epoch, for a stripe, asks its ordering group in which epoch it serves.
+	Epoch func(context.Context) (epoch uint64, known bool)
 }
 
 // A View is what the Client last heard of its shard.
 type View struct {
 	Leader, Term, Index uint64 // Leader is 0 if there is none
 	Healthy             bool   // the leader is committing
+	Advancing           bool   // it has done so too lately for a stripe to be away for want of a quorum
 	Followed            bool   // the Client reaches no leader, but a follower has lately been applying one's entries
 	Survives            bool   // the Client reaches no leader, but a replica that can be read
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
@@ -94,6 +99,7 @@ type Client struct {
 	dozing   bool // it is on its slowest, since the leader dozes
 	lookout  lookout
 	focus    focus
+	inquiry  inquiry
 }
 
 // New returns a Client and starts connecting to the shard's replicas.
@@ -158,7 +164,7 @@ func (c *Client) View() View {
 		now := c.now()
 		v.LeaderlessFor, v.Followed, v.Survives = now-r.leaderLost, now < r.followedUntil, r.fallback != nil
 	} else {
-		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
+		v.Leader, v.Healthy, v.Advancing = r.leader.id, r.news.Healthy, r.advancing
 	}
 	return v
 }

@@ -33,6 +33,8 @@ type contact struct {
 	heardAt time.Duration
 	// reachedAt is when it was last known to hear the router too, as of that news' arrival.
 	reachedAt time.Duration
+	// advancingUntil is for View.Advancing.
+	advancingUntil time.Duration
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock
@@ -41,7 +43,9 @@ type contact struct {
 
 func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
 	c.clock.Hear(beacon.Clock, now)
-	c.earlierRevision = c.beacon.Revision
+	if c.earlierRevision = c.beacon.Revision; c.conn != nil && beacon.Index > c.beacon.Index {
+		c.advancingUntil = now + advancingFor
+	}
 	c.conn, c.beacon, c.heardAt = conn, beacon, now
 	c.reachedAt = max(c.reachedAt, now-beacon.SilentFor)
 }
@@ -66,6 +70,7 @@ type routes struct {
 	pace          time.Duration   // View.Pace
 	news          shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers     []*replica      // healthy and readable
+	advancing     bool            // View.Advancing
 	followedUntil time.Duration   // for View.Followed
 	listers       []*replica      // take bulk reads in turn
 	fallback      *replica        // the most advanced readable replica, healthy or not
@@ -89,7 +94,7 @@ type history struct {
 }
 
 // chooseHistoryLocked follows the majority. Until one has been heard, it follows a replica that is committing,
-// which takes a majority too. One that is not may have been left behind by a restore or a recovery.
+// which takes a majority too. One that is not may have been left behind by a restore or a recovery: see inquiry.
 func (c *Client) chooseHistoryLocked(chosen history) history {
 	most := 0
 	for _, r := range c.replicas {
@@ -112,7 +117,10 @@ const followedFor = 3 * time.Second
 // chooseRoutesLocked works out the routes from the latest beacons.
 func (c *Client) chooseRoutesLocked(now time.Duration) {
 	old := c.routes.Load()
-	next := &routes{history: c.chooseHistoryLocked(old.history), news: old.news, pace: c.writer.Pace(), replaced: old.replaced}
+	next := &routes{history: c.chooseHistoryLocked(cmp.Or(old.history, c.inquiry.found)), news: old.news, pace: c.writer.Pace(), replaced: old.replaced}
+	if !next.history.known {
+		c.inquireLocked(now)
+	}
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
@@ -151,6 +159,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader session.Leader
 	if next.leader != nil {
 		k := &next.leader.contact
+		next.advancing = k.beacon.Healthy && now < k.advancingUntil
 		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock, Stalled: k.beacon.Stalled}, next.leader
 	}
 	if next.fallback != nil {

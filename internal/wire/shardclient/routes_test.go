@@ -1,8 +1,11 @@
 package shardclient
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/link"
@@ -30,6 +33,53 @@ func TestALoneReplicaIsReadOnlyInAHistoryThatWasSeenToServe(t *testing.T) {
 	hear(1, shardapi.Beacon{History: 8, Readable: true, Healthy: true}, c.replicas[1])
 	hear(1, shardapi.Beacon{History: 8, Readable: true}, c.replicas[1])
 	hear(2, shardapi.Beacon{History: 7}, c.replicas[0]) // a majority
+}
+
+func TestAStripesLoneReplicaIsReadOnlyInTheEpochThatItsOrderingGroupNames(t *testing.T) {
+	cluster, err := topology.Parse([]byte("id: test\nshards: [default]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	in := func(epoch uint64) shardapi.Beacon {
+		return shardapi.Beacon{History: 100 + epoch, Epoch: epoch, HasEpoch: true, Readable: true}
+	}
+	for name, c := range map[string]struct {
+		beacons []shardapi.Beacon
+		epoch   uint64
+		known   bool
+		want    uint64 // the replica's ID
+	}{
+		"a survivor":                  {[]shardapi.Beacon{in(5)}, 5, true, 1},
+		"one of the first epoch":      {[]shardapi.Beacon{in(0)}, 0, true, 1},
+		"no answer":                   {[]shardapi.Beacon{in(0)}, 0, false, 0},
+		"an earlier release":          {[]shardapi.Beacon{{History: 100, Readable: true}}, 0, true, 0},
+		"one that was left behind":    {[]shardapi.Beacon{in(4)}, 5, true, 0},
+		"that one and a survivor":     {[]shardapi.Beacon{in(4), in(5)}, 5, true, 2},
+		"a recovery that has begun":   {[]shardapi.Beacon{in(5), in(6)}, 5, true, 0},
+		"two histories with an epoch": {[]shardapi.Beacon{in(5), {History: 7, Epoch: 5, HasEpoch: true, Readable: true}}, 5, true, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client := &Client{
+				options:  Options{Shard: cluster.Default(), Epoch: func(context.Context) (uint64, bool) { return c.epoch, c.known }},
+				replicas: []*replica{{id: 1}, {id: 2}, {id: 3}}, writer: session.NewWriter(session.Options{}, 0), ctx: t.Context(), started: time.Now(),
+			}
+			client.routes.Store(&routes{replaced: make(chan struct{})})
+			client.update(func(now time.Duration) {
+				for i, b := range c.beacons {
+					client.replicas[i].contact.hear(new(link.Conn), b, now)
+				}
+				client.chooseRoutesLocked(now)
+			})
+			synctest.Wait()
+			var got uint64
+			if r := client.routes.Load().fallback; r != nil {
+				got = r.id
+			}
+			if got != c.want {
+				t.Errorf("with %s, serializable reads go to replica %d, want %d", name, got, c.want)
+			}
+		})
+	}
 }
 
 func TestListsKeepOffTheLinkOfACriticalLeader(t *testing.T) {
