@@ -9,6 +9,6 @@ We first guessed that the router had not yet connected to the stripe. Logging it
 
 **Fix.** Such a leader is asked like any other survivor.
 
-**Test.** `TestARevokeIsAtOnceIfEachStripeHasAReplicaThatKeepsUp` fails without the fix. The first test then needed no retry in 12 runs.
+**Test.** `TestARevokeIsAtOnceInEachStripeThatHasAReplicaThatKeepsUp` fails without the fix. The first test then needed no retry in 12 runs.
 
 **Cost.** A Revoke can take its extra second in that state too.

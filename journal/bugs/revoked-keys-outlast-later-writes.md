@@ -7,7 +7,7 @@
 **Cause.** A stripe that was away got no revision, since watches of ranges might wait for it. So its keys went at a new revision when it returned.
 
 **Fix.** One replica is enough to follow the ordering group's directives, and to give watchers the deletions. So a router marks a Revoke, or the end of a part, if every stripe commits or has a replica that reaches the shard's revision within 1 s.
-The ordering group gives such an end its revision in every stripe. Entries without the mark, such as earlier builds', run as before.
+The ordering group gives such an end its revision in every stripe. [A later fix](a-revoke-stopped-watches-beside-a-survivor.md) decides that for each stripe by itself. Entries without the mark, such as earlier builds', run as before.
 
 ## With no replica, no fix keeps the promises
 
