@@ -17,6 +17,9 @@ The router takes no replica if it hears of a later epoch, or of two lineages in 
 **Fix of 3 to 5.** The mark has a set of excepted stripes, and a stripe is excepted unless it gave proof: a replica has just heard from the ordering group, and has the shard's revision (`OpKeepUp`).
 A router asks only stripes whose log has not grown for 0.75 s. One that commits and is away is cut off, so with every stripe committing a Revoke has no mark and no extra read.
 
+Our first try asked once. In the tester's rig, on starved cores, one Revoke of 54 then missed the survivor in under 0.5 s. By reading, a client gives up at the first refusal once its group has long had no leader.
+So the router asks again for its whole second, which `TestARevokeWaitsForASurvivorThatRefusesAtFirst` checks.
+
 | Considered, not built | Why not |
 |---|---|
 | Undo the earlier fix | It brings back a wrong answer for every Revoke beside a survivor |

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -22,7 +23,7 @@ const survivorWithin = time.Second
 func (c *Client) endLease(w *session.Write) {
 	var doubted []int
 	for number, stripe := range c.stripes {
-		if v := stripe.View(); !v.Advancing && (v.Resting || v.Survives || v.Leader != 0) { // a leader may outlast its quorum for seconds
+		if v := stripe.View(); !v.Advancing && (v.Resting || hasReplica(v)) {
 			doubted = append(doubted, number)
 		}
 	}
@@ -49,13 +50,24 @@ func (c *Client) keepUp(numbers []int) []bool {
 	keeps := make([]bool, len(c.stripes))
 	var asking sync.WaitGroup
 	for _, number := range numbers {
-		asking.Go(func() {
-			keeps[number] = c.stripes[number].Read(ctx, shardclient.Read{Op: shardapi.OpKeepUp, MinRevision: f.Revision}).Code == shardapi.OK
-		})
+		asking.Go(func() { keeps[number] = reaches(ctx, c.stripes[number], f.Revision) })
 	}
 	asking.Wait()
 	return keeps
 }
+
+// reaches asks again while there is a replica, since a stripe's Client gives up at the first refusal once it has long had no leader.
+func reaches(ctx context.Context, stripe Shard, revision int64) bool {
+	for stripe.Read(ctx, shardclient.Read{Op: shardapi.OpKeepUp, MinRevision: revision}).Code != shardapi.OK {
+		if !hasReplica(stripe.View()) || !pause.For(ctx, retryPause) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasReplica counts a leader too, since that may outlast its quorum for seconds.
+func hasReplica(v shardclient.View) bool { return v.Survives || v.Leader != 0 }
 
 func atOnce(op shardapi.Op, body []byte, except shardapi.StripeSet) []byte {
 	if op == shardapi.OpLeaseRevoke {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -63,4 +64,29 @@ func TestARevokeIsAtOnceInEachStripeThatHasAReplicaThatKeepsUp(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A tardyGroup's survivor refuses reads until some time.
+type tardyGroup struct {
+	viewedGroup
+	until time.Time
+}
+
+func (g tardyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if time.Now().Before(g.until) {
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	return g.viewedGroup.Read(ctx, q)
+}
+
+func TestARevokeWaitsForASurvivorThatRefusesAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		survivor := tardyGroup{viewedGroup{strandedGroup{revision: 9}, shardclient.View{Survives: true}}, time.Now().Add(survivorWithin / 2)}
+		client := New(echoingOrder{}, []Shard{survivor, survivor}, noGap)
+		defer client.Close()
+		reply := client.Do(t.Context(), shardapi.OpLeaseRevoke, etcdwire.AppendInt(nil, 1, 7), admission.Ticket{})
+		if marked, _ := etcdwire.Int(reply.Body, shardapi.AtOnceField); marked == 0 {
+			t.Errorf("it has no mark: %+v", reply)
+		}
+	})
 }
