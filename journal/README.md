@@ -7,7 +7,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 
 - [a-lease-outlives-an-unlisted-part](bugs/a-lease-outlives-an-unlisted-part.md): A lease whose part may be forgotten is not renewed.
 - [keep-alives-wait-for-every-shard-after-a-restore](bugs/keep-alives-wait-for-every-shard-after-a-restore.md): Only a silent shard knows whether a lease's keys there have expired.
-- [revoked-keys-outlast-later-writes](bugs/revoked-keys-outlast-later-writes.md): A Revoke has one revision only if a replica of each stripe keeps up.
+- [revoked-keys-outlast-later-writes](bugs/revoked-keys-outlast-later-writes.md): A Revoke has its revision in a stripe only if a replica there keeps up.
+- [a-revoke-stopped-watches-beside-a-survivor](bugs/a-revoke-stopped-watches-beside-a-survivor.md): The ordering group tells a new router whether a stripe's survivor was left behind.
 - [a-partition-passes-for-an-outage-of-the-rules](bugs/a-partition-passes-for-an-outage-of-the-rules.md): A gateway that is cut off goes by its apiservers' last rules.
 - [recover-gives-a-mutex-two-holders](bugs/recover-gives-a-mutex-two-holders.md): An election skips no revisions.
 - [a-starved-gateway-blames-its-apiservers](bugs/a-starved-gateway-blames-its-apiservers.md): The gateway times its apiservers by a clock that slows when it is starved.
