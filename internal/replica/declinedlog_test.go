@@ -19,7 +19,7 @@ func TestALeaderSavesAnotherSnapshotForAFullPeerOnceItsStateHasShrunk(t *testing
 	}
 	s.mustPut("key", string(value))
 	s.await("a snapshot with the value", func() bool { return snapshotAfterAsking() > 1<<20 })
-	s.mustPut("key", "small")
+	s.mustPut("key", string(value[:700<<10]))
 	s.beginHistoryAgain()
-	s.await("a snapshot without it", func() bool { return snapshotAfterAsking() < 1<<19 })
+	s.await("a snapshot with a smaller one", func() bool { return snapshotAfterAsking() < 800<<10 })
 }

@@ -48,7 +48,7 @@ func (t *truncator) wantsSnapshot() bool {
 func declineLog(c *core, r *http.Request) error {
 	after, err := strconv.ParseUint(r.FormValue("after"), 10, 64)
 	stats := c.store.Load().Stats()
-	shrunk := c.log.Sizes().Snapshot > 2*(stats.LiveBytes+stats.HistoryBytes) // so one that it was given may not have fitted
+	shrunk := c.log.Sizes().Snapshot > stats.LiveBytes+stats.HistoryBytes // so one that it was given may not have fitted
 	if err != nil || after < c.truncator.declined.Load() && !shrunk {
 		return err
 	}

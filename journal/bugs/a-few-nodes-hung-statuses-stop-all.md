@@ -38,3 +38,6 @@ These were reasoned, and not built:
 **The same mistake for reads,** found by another independent tester. One faulty node kept 20 gets at a future version under way, and other nodes' cached gets had no answer in 10 s.
 A request whose sender has another under way now counts as one whose last hung, and reads have senders too. `TestOneSendersManyRequestsLeavePlacesForTheOthers` failed without that.
 It costs each window of reads the memory of its senders, and a node's second read at a time may wait sooner.
+
+**A webhook that fails after 1 s,** found by a third. Such a failure narrowed the window, but was too quick to be remembered, so the pool held up the others for good.
+Any failure that narrows the window is now remembered. `TestSendersThatFailAfterASecondLeavePlacesForTheOthers` failed without that.

@@ -16,5 +16,5 @@ But a leader keeps what a member has missed for as long as that is less to send,
 **Cost.** One more snapshot on the leader. Another member that is away at that time gets a snapshot too. The return takes about half a minute, since each step is looked at every 10 s.
 
 **A gap in that fix,** found by an independent tester. The leader heeded only the first request from one place in the log, and a full replica's log cannot grow. If that snapshot no longer fitted, the replica stayed out however far the keys shrank.
-The leader now heeds a repeat if its snapshot is over twice its state. `TestALeaderSavesAnotherSnapshotForAFullPeerOnceItsStateHasShrunk` failed without that.
-It costs a leader whose snapshot is mostly TTL leases one snapshot for each request, if it has taken writes since the last.
+The leader now heeds a repeat if its snapshot is larger than its state. We first asked for twice as large, and another tester kept a replica out with keys that shrank by a third. `TestALeaderSavesAnotherSnapshotForAFullPeerOnceItsStateHasShrunk` failed without that.
+It costs a leader whose snapshot is always larger, as with many TTL leases, one snapshot for each request, if it has taken writes since the last.

@@ -138,7 +138,7 @@ func (w *Window) leave(p *Pass, answered bool, took time.Duration) {
 	} else if took >= overdueAfter {
 		w.size = max(w.size-1, leastWindow)
 	}
-	if took >= hungAfter {
+	if took >= hungAfter || !answered && took >= overdueAfter {
 		w.remember(p.sender, lastHung)
 	} else if answered {
 		w.remember(p.sender, lastWasPrompt)

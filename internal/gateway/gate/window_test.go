@@ -114,3 +114,18 @@ func TestOneSendersManyRequestsLeavePlacesForTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestSendersThatFailAfterASecondLeavePlacesForTheOthers(t *testing.T) {
+	withWindow(t, func(t *testing.T, send func(uint64, uint64, time.Duration, bool) (*crowd, func())) {
+		_, stop := send(1, 100, 100*time.Millisecond, true)
+		time.Sleep(5 * time.Second)
+		stop()
+		time.Sleep(time.Second)
+		send(1, 80, time.Second, false)
+		time.Sleep(2 * time.Minute)
+		others, _ := send(81, 3, 100*time.Millisecond, true)
+		if time.Sleep(time.Minute); others.refused.Load() > 0 || others.served.Load() < 1000 {
+			t.Errorf("%d of the others' requests were refused, and %d served", others.refused.Load(), others.served.Load())
+		}
+	})
+}
