@@ -41,3 +41,6 @@ It costs each window of reads the memory of its senders, and a node's second rea
 
 **A webhook that fails after 1 s,** found by a third. Such a failure narrowed the window, but was too quick to be remembered, so the pool held up the others for good.
 Any failure that narrows the window is now remembered. `TestSendersThatFailAfterASecondLeavePlacesForTheOthers` failed without that.
+
+**A pause of the apiserver,** found by the same tester, put healthy nodes among the hung, where they seldom won a place again. One slow status now only makes a prompt node unknown.
+`TestOneSlowAnswerDoesNotPutASenderAmongTheHung` failed without that. A pool takes two statuses each to leave the place for unknown nodes.

@@ -13,4 +13,4 @@ Saved files load as before.
 Seen on the way and left: `!!str` inside a merge (`<<`) does not make a value literal, so that rule is refused.
 
 **A second tester** got a lone `!` past that: in UTF-16, after a line break that is not `\n`, as `!<!>`, and on the line after an anchor. We now decode and count lines as YAML does.
-Five of the six cases of `TestALoneTagIsFoundHoweverTheFileIsWritten` failed before.
+A third added `!<%21>`, and a comment after the anchor. Seven of the eight cases of `TestALoneTagIsFoundHoweverTheFileIsWritten` failed before their fixes.

@@ -14,7 +14,7 @@ import (
 var knownTags = []string{literalTag, "!!binary", "!!bool", "!!int", "!!float", "!!null", "!!map", "!!seq", "!!merge"}
 
 // loneTag matches where a value begins with the tag `!`, of which its node keeps no trace.
-var loneTag = regexp.MustCompile(`^(&\S+\s+)?!(<!>)?(\s|$)`)
+var loneTag = regexp.MustCompile(`^(&\S+(\s+#.*)*\s+)?!(<(!|%21)>)?(\s|$)`)
 
 // checkTags refuses a value that begins with an exclamation mark which is not in quotes.
 func checkTags(root *yaml.Node, text []byte) error {

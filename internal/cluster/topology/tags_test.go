@@ -42,7 +42,8 @@ func TestALoneTagIsFoundHoweverTheFileIsWritten(t *testing.T) {
 	}
 	for _, text := range []string{
 		wide, "\ufeff" + plain, "# a\u2028# b\n" + plain, "# a\r# b\n" + plain,
-		fmt.Sprintf(rules, "!<!> owner"), fmt.Sprintf(rules, "&a\n  ! owner"),
+		fmt.Sprintf(rules, "!<!> owner"), fmt.Sprintf(rules, "!<%21> owner"), fmt.Sprintf(rules, "&a # note\n  ! owner"),
+		fmt.Sprintf(rules, "&a\n  ! owner"),
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "YAML takes") {
 			t.Errorf("%q gave %v", text, err)

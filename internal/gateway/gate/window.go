@@ -139,7 +139,7 @@ func (w *Window) leave(p *Pass, answered bool, took time.Duration) {
 		w.size = max(w.size-1, leastWindow)
 	}
 	if took >= hungAfter || !answered && took >= overdueAfter {
-		w.remember(p.sender, lastHung)
+		w.remember(p.sender, min(p.doubt+1, lastHung)) // once may have been the apiserver's fault
 	} else if answered {
 		w.remember(p.sender, lastWasPrompt)
 	}

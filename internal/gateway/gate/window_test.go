@@ -129,3 +129,20 @@ func TestSendersThatFailAfterASecondLeavePlacesForTheOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestOneSlowAnswerDoesNotPutASenderAmongTheHung(t *testing.T) {
+	withWindow(t, func(t *testing.T, send func(uint64, uint64, time.Duration, bool) (*crowd, func())) {
+		send(1, 80, 10*time.Second, false)
+		time.Sleep(10 * time.Minute)
+		for _, takes := range []time.Duration{100 * time.Millisecond, 3 * time.Second} {
+			_, stop := send(100, 1, takes, true)
+			time.Sleep(time.Second)
+			stop()
+			time.Sleep(5 * time.Second)
+		}
+		well, _ := send(100, 1, 100*time.Millisecond, true)
+		if time.Sleep(time.Minute); well.refused.Load() > 0 {
+			t.Errorf("%d of its requests were refused", well.refused.Load())
+		}
+	})
+}
