@@ -57,6 +57,8 @@ All the others, by reading alone. No passing assertion became an expected failur
 - The simulation checks range deletes only for `key-`, which is all that they cover. It excuses `ErrBehind` only for a disk that has lost data.
 - The drill's actors wait a minute longer only in their own unit tests.
 
+An independent tester read two later changes. `resumeAtEveryRouter` leaves its two tests as strict. 8474227c's change to the test of a hung webhook is stricter, but dropped the case of a node that the gateway has not seen. That has its expected failure again.
+
 ## Promises
 
 `docs/guarantees.md` lost the exception for Revokes. These are weaker:

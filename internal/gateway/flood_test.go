@@ -290,11 +290,22 @@ func TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers(t *testing.T) {
 func TestTheFirstStatusesThatHangHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
 	r := hangPool(t, 4, true, 4)
-	var symptom error
-	if got := r.node().call("PATCH", otherPath+"/status", "{}"); got.status == http.StatusTooManyRequests {
-		symptom = errors.New("another node's status got 429")
-	} else {
-		got.want(t, 200)
+	knownbug.Shows(t, "a webhook that begins to hang for some nodes' statuses", refusalOfStatus(t, r.node(), otherPath))
+}
+
+func TestHungStatusesHoldUpNoNodeThatIsNewToTheGateway(t *testing.T) {
+	t.Parallel()
+	r := hangPool(t, 20, false, 3)
+	newcomer := r.client(issue(r.ca, time.Hour, "system:node:new", "system:nodes"))
+	knownbug.Shows(t, "a hung webhook holds up the first status of another node", refusalOfStatus(t, newcomer, "/api/v1/nodes/new"))
+}
+
+// refusalOfStatus returns an error for 429, and fails the test for any other answer but 200.
+func refusalOfStatus(t *testing.T, node client, path string) error {
+	got := node.call("PATCH", path+"/status", "{}")
+	if got.status == http.StatusTooManyRequests {
+		return errors.New("another node's status got 429")
 	}
-	knownbug.Shows(t, "a webhook that begins to hang for some nodes' statuses", symptom)
+	got.want(t, 200)
+	return nil
 }
