@@ -6,6 +6,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 These bugs' files also hold a key decision, or a proof that no fix keeps every promise:
 
 - [a-lease-outlives-an-unlisted-part](bugs/a-lease-outlives-an-unlisted-part.md): A lease whose part may be forgotten is not renewed.
+- [a-recovered-ordering-group-forgets-an-expiry](bugs/a-recovered-ordering-group-forgets-an-expiry.md): A part that its holder has lost is made again, since its lease may live.
 - [keep-alives-wait-for-every-shard-after-a-restore](bugs/keep-alives-wait-for-every-shard-after-a-restore.md): Only a silent shard knows whether a lease's keys there have expired.
 - [revoked-keys-outlast-later-writes](bugs/revoked-keys-outlast-later-writes.md): A Revoke has its revision in a stripe only if a replica there keeps up.
 - [a-revoke-stopped-watches-beside-a-survivor](bugs/a-revoke-stopped-watches-beside-a-survivor.md): The ordering group tells a new router whether a stripe's survivor was left behind.

@@ -48,6 +48,12 @@ The same was done, by a fourth reader, for every other test that changed from d8
 
 The rest only gained cases or checks. Each new marker is given just the error of its one symptom, and other outcomes fail the test.
 
+A fifth reader checked the test that 26ea6c1b replaced.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestARevokeIsAtOnceInEachStripeThatHasAReplicaThatKeepsUp` | It replaces `TestARevokeIsAtOnceIfEachStripeHasAReplicaThatKeepsUp` | **A fit replacement.** Five of the six old cases stand, each now for either stripe beside every other state, and for the end of a part too. The sixth, that a healthy leader needs no proof, is reversed: it was [the bug](bugs/a-revoke-stopped-watches-beside-a-survivor.md)'s fourth case. It failed for each of five faults put into the router: no question to a healthy leader, or to one with no quorum, no least revision, and no exceptions for a Revoke or for a part. It has no dozing stripe, as the old one had none, and no healthy leader that is behind |
+
 ## As strict, or stricter
 
 All the others, by reading alone. No passing assertion became an expected failure.

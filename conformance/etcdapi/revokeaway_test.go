@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -135,4 +136,41 @@ func TestARevokeStopsNoWatchIfAStripesLastReplicaCannotHearOfIt(t *testing.T) {
 	if got := nextEvents(t, client.Watch(within(t), events, clientv3.WithPrefix(), clientv3.WithRev(last+1)), 1)[0]; got.Kv.ModRevision != later {
 		t.Errorf("the watch got %v", got)
 	}
+}
+
+func TestARevokeStopsNoWatchIfAStripesLastReplicaThenFallsSilent(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := cluster.Client("events")
+	var leases []clientv3.LeaseID // several, since a replica that is starved for a second counts as down
+	for range 5 {
+		leases = append(leases, grant(t, client, 600))
+	}
+	survivor, followers := replicasOfStripe(cluster, 1)
+	cluster.Kill(followers...)
+	time.Sleep(3 * time.Second) // until the stripe counts as away
+	key := eventKey
+	for topology.StripeOf([]byte(key), 2) != 0 {
+		key += "x"
+	}
+	expectServed(t, client, clientv3.OpPut(key, ""))
+	before := put(t, client, key, "")
+	for _, id := range leases {
+		must(t, revokeOnce(within(t), client, id))
+	}
+	cluster.Pause(survivor)
+	later := put(t, client, key, "")
+	watch := client.Watch(t.Context(), events, clientv3.WithPrefix(), clientv3.WithRev(before+1))
+	var waits error
+	select {
+	case got := <-watch:
+		t.Logf("the watch got %+v", got)
+	case <-time.After(5 * time.Second):
+		waits = errors.New("it got nothing for 5 s")
+		cluster.Resume(survivor)
+		if got := nextEvents(t, watch, 1)[0]; got.Kv.ModRevision != later {
+			t.Errorf("once the survivor was back, the watch got %v", got)
+		}
+	}
+	knownbug.Shows(t, "After a Revoke, watches of ranges wait on a router that cannot reach a stripe's survivor", waits)
 }

@@ -80,3 +80,10 @@ The tester also read that a restore into other stripes copied neither the expire
 
 **Tests.** `TestNewLeasesAfterARecoveryPushOutNoEarlierPart`, `TestALossCountsOnlyAgainstLeasesFromBeforeIt` and `TestARebuildKeepsWhatASearchForPartsNeeds` failed without the fix.
 `TestNewLeasesAndASecondRecoveryHideNoEarlierLoss` and `TestASecondRecoveryKnowsOfItsOwnLoss` guard against false keep-alives.
+
+**A third bug in it,** from another independent tester. A lease that a recovered ordering group learns from its stripes has no record of a search, so every earlier loss counted against it, even one from before its grant. Its key expired under keep-alives.
+Such a lease is now dated by the revision of its grant, if that lies in an epoch which one of the home's recorded losses began. A mere comparison would misplace an epoch that was lost while a clock was ahead.
+By reading, a lease that was granted after a later recovery of one stripe alone still has every loss counted. `TestALossCountsOnlyAgainstOlderLeasesAmongThoseThatStripesBringBack` failed without the fix.
+
+**A fourth is open,** from that tester too. A part from before `finalize` gets its date at its next keep-alive. If that comes after the loss and before the search, the part passes for a later one, and does not save its lease.
+To leave it undated would let it be forgotten with no trace, and so allow a false keep-alive. No fix was built. `TestALeaseWithAPartFromBeforeFinalizeIsRenewedThoughOthersPartsAreForgotten` marks it.

@@ -34,4 +34,6 @@ So the router asks again for its whole second, which `TestARevokeWaitsForASurviv
 **Cost.** Beacons have one more number, and there are two more kinds of read. A Revoke asks dozing stripes too.
 
 **Limits.** A router that cannot reach the survivor, though the Revoke's router could, still waits with its range watches. So does one that starts while the ordering group has no leader, until it has one.
+The first is an open bug, since 22ef8551 gave that stripe no revision and kept those watches going. To undo it brings back the wrong answer, and no other fix was tried.
+`TestARevokeStopsNoWatchIfAStripesLastReplicaThenFallsSilent` marks it. It pauses the survivor after the Revoke, which a router cannot tell from a cut.
 Two lineages with one epoch, such as two foundings, look alike to the ordering group, and so to a router that hears only the abandoned one. That was not tried.

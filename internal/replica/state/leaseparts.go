@@ -212,8 +212,13 @@ func (ls *leases) anyAwaitsSearch() bool {
 
 // lostSinceListed returns the losses since all of a lease's parts were last known to be listed.
 func (ls *leases) lostSinceListed(l lease) (lost []shardapi.LostDates) {
+	listed, granted := l.listed, uint64(l.date)>>epochShift
+	// One that only its stripes remembered is dated by its grant. A clock that is behind can misplace any epoch that no loss here began.
+	if listed == 0 && slices.ContainsFunc(ls.lost, func(d shardapi.LostDates) bool { return d.Before>>epochShift == granted }) {
+		listed = granted + 1
+	}
 	for _, dates := range ls.lost {
-		if dates.Before>>epochShift >= l.listed {
+		if dates.Before>>epochShift >= listed {
 			lost = append(lost, dates)
 		}
 	}

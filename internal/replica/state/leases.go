@@ -197,9 +197,13 @@ func (ls *leases) expire(budget int) {
 			l.closed, l.deadline = true, math.MaxInt64
 			ls.set(l)
 		} else if ls.unlist(l.id); l.isPart() && !l.closed {
-			ls.expired.add(l.home, expiredPart{l.id, l.serial, l.number, l.grantedAt, l.listedAt})
+			ls.noteExpiry(l)
 		}
 	}
+}
+
+func (ls *leases) noteExpiry(part lease) {
+	ls.expired.add(part.home, expiredPart{part.id, part.serial, part.number, part.grantedAt, part.listedAt})
 }
 
 func (ls *leases) exists(id int64) bool {

@@ -66,6 +66,10 @@ func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 		if _, neverTold := judge.owedLeases[l.id]; !neverTold {
 			ls.end(l)
 			ls.unlist(l.id)
+			// Its home may lose the listing too. A part from after the fork may never have opened, and its lease may live.
+			if l.home != "" && l.date < f.revision && ls.version >= datesListings {
+				ls.noteExpiry(l)
+			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(granted)) {

@@ -1,12 +1,15 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 func (s *shard) timeLeft(id int64) time.Duration {
@@ -75,4 +78,113 @@ func TestARecoveryAddsNoFreezeToLeases(t *testing.T) {
 		}
 		same(t, kind, s.timeLeft(1), want)
 	})
+}
+
+// expiredSinceSurvivor has a part's key expire, and then recovers the ordering group alone, from a disk that has the part or not.
+func expiredSinceSurvivor(t *testing.T, v version.Number, hasPart bool) (*stripedShard, shardapi.PartChange) {
+	s := holderAt(t, v)
+	survivor := s.disk()
+	part := s.makePart(1, 1, 0)
+	s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.OK)
+	s.settle()
+	s.write(0, "key", 1)
+	if s.settle(); hasPart {
+		survivor = s.disk()
+	}
+	same(t, "the shard", s.contents(), "key[{1 0}]")
+	s.pass(part.Left)
+	s.settle()
+	s.recoverOrder(survivor)
+	s.settle()
+	same(t, "the recovered shard", s.contents(), "[]")
+	return s, part
+}
+
+func holderAt(t *testing.T, v version.Number) *stripedShard {
+	s := newStripedShard(t, 2)
+	if err := s.Apply(v.Stamp(EncodeEntry(0, nil)), nil); err != nil {
+		t.Fatal(err)
+	}
+	s.elect()
+	s.settle()
+	return s
+}
+
+// searchFor asks as a home does that has lost a part's listing.
+func (s *stripedShard) searchFor(part shardapi.PartChange) error {
+	if found := s.facts(shardapi.LeasePart{ID: part.ID}); found.Home != part.Home || found.Number != part.Number || found.Grant != part.Grant {
+		return fmt.Errorf("a search finds %+v", found)
+	}
+	return nil
+}
+
+func TestARecoveredOrderingGroupRemembersAPartThatItsStripesSawEnd(t *testing.T) {
+	s, part := expiredSinceSurvivor(t, version.Newest, true)
+	if err := s.searchFor(part); err != nil {
+		t.Error(err)
+	}
+	same(t, "the part that a put is given", s.makePart(1, 1, 0).Number, part.Number)
+	s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.LeaseNotFound)
+	s.do(shardapi.OpPartRenew, s.makePart(1, 2, 0).Append(nil), shardapi.OK) // of a later grant
+}
+
+func TestARecoveredOrderingGroupRemembersAnEndedPartBeforeFinalize(t *testing.T) {
+	s, part := expiredSinceSurvivor(t, version.Oldest, true)
+	knownbug.Shows(t, "before finalize, a keep-alive succeeds over expired keys if their ordering group and the lease's home were both recovered", s.searchFor(part))
+}
+
+func TestARecoveredOrderingGroupRenewsNoExpiredPartThatItsSurvivorMissed(t *testing.T) {
+	s, part := expiredSinceSurvivor(t, version.Newest, false)
+	var remade error
+	if reply := s.apply(shardapi.Command{Op: shardapi.OpPartRenew, Body: part.Append(nil)})[0]; reply.Code == shardapi.LeaseChanged {
+		s.do(shardapi.OpPartRenew, s.makePart(1, 1, part.Number).Append(nil), shardapi.OK)
+		remade = errors.New("the part is made again, and renewed")
+	} else {
+		s.expect(reply, shardapi.LeaseNotFound)
+	}
+	knownbug.Shows(t, "a keep-alive succeeds over expired keys if their ordering group's survivor missed the lease's first use", remade)
+}
+
+// A router may die between listing a part and opening it. That lease lives.
+func TestARecoveredOrderingGroupTakesNoUnopenedPartForExpired(t *testing.T) {
+	for _, survivorHas := range []string{"nothing", "a closed part", "an opening that never committed"} {
+		t.Run(survivorHas, func(t *testing.T) {
+			s := holderAt(t, version.Newest)
+			survivor := s.disk()
+			part := s.makePart(1, 1, 0)
+			committed := s.disk()
+			switch survivorHas {
+			case "a closed part":
+				survivor = committed
+			case "an opening that never committed":
+				s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.OK)
+				survivor = s.disk()
+			}
+			s.restore(committed)
+			s.elect()
+			s.write(0, "a", 0)
+			s.write(1, "b", 0)
+			s.settle()
+			s.recoverOrder(survivor)
+			s.settle()
+			if survivorHas == "nothing" { // so its home's listing is all that is left
+				s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.LeaseChanged)
+			}
+			s.do(shardapi.OpPartRenew, s.makePart(1, 1, 0).Append(nil), shardapi.OK)
+		})
+	}
+}
+
+func TestALossCountsOnlyAgainstOlderLeasesAmongThoseThatStripesBringBack(t *testing.T) {
+	s := holderAt(t, version.Newest)
+	losses := func(id int64) int { return len(s.facts(shardapi.LeasePart{ID: id}).Lost) }
+	for id := int64(1); id <= 3; id++ { // each is lost by one recovery, and none is searched for
+		survivor := s.disk()
+		s.grant(id, 60, shardapi.OK)
+		s.settle()
+		s.epoch += 100
+		s.recoverOrder(survivor)
+		s.settle()
+	}
+	same(t, "the losses since each grant", [...]int{losses(1), losses(2), losses(3)}, [...]int{3, 2, 1})
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -248,4 +249,35 @@ func TestALeaseWithNoPartIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
 		}
 		knownbug.Shows(t, "a lease with no part cannot be renewed if over 4,096 first uses of leases were lost", unconfirmed)
 	})
+}
+
+func TestALeaseWithAPartFromBeforeFinalizeIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
+	for _, searchesFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, h := withSavedLease(t, version.Oldest)
+			c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
+			part, _ := c.peek("a", 1).PartIn("x")
+			c.shards["x"].run(shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: 100 * ttl}.Append(nil)) // to outlast the others
+			for _, s := range c.shards {
+				s.must(s.Apply(version.Newest.Stamp(state.EncodeEntry(s.clock, nil)), nil))
+				s.save()
+			}
+			if c.overflow(h, func() {}); c.peek("x", 1).Kind != shardapi.OpenPart {
+				t.Fatal("the part has ended")
+			}
+			if searchesFirst {
+				c.runAlone(func(ctx context.Context) { _, _ = h.Listed(ctx, 1) })
+			}
+			var unconfirmed error
+			if !c.isConfirmed(h, 1) {
+				unconfirmed = errors.New("its keep-alive is not confirmed")
+			}
+			if lease := c.peek("a", 1); lease.Kind != shardapi.WholeLease || unconfirmed != nil && (searchesFirst || !lease.Unrenewable) {
+				t.Fatalf("the lease is now %+v", lease)
+			}
+			if !searchesFirst {
+				knownbug.Shows(t, "a part from before finalize does not save its lease if over 4,096 first uses of leases were lost", unconfirmed)
+			}
+		})
+	}
 }
