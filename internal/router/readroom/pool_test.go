@@ -1,6 +1,7 @@
 package readroom
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"runtime"
@@ -146,8 +147,9 @@ func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 		for i := range admission.Flow(asks) {
 			ask(i % 100)
 		}
-		if synctest.Wait(); runtime.NumGoroutine() > waiting/2 || refused.Load() != asks-waiting {
-			t.Errorf("%d were refused, and there are %d goroutines", refused.Load(), runtime.NumGoroutine())
+		synctest.Wait()
+		if held := goroutinesInBubble(); held == 0 || held > waiting/2 || refused.Load() != asks-waiting {
+			t.Errorf("%d were refused, and there are %d goroutines", refused.Load(), held)
 		}
 		time.Sleep(admission.MaxWait + 2*sweepEvery)
 		ask(100)
@@ -225,4 +227,10 @@ func TestSlowReadersKeepNoOtherListWaiting(t *testing.T) {
 			}
 		})
 	}
+}
+
+// goroutinesInBubble counts the running test's alone. runtime.NumGoroutine is an estimate of the whole process's.
+func goroutinesInBubble() int {
+	stacks := make([]byte, 16<<20)
+	return bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("synctest bubble"))
 }
