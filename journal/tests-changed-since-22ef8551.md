@@ -65,6 +65,8 @@ All the others, by reading alone. No passing assertion became an expected failur
 
 An independent tester read two later changes. `resumeAtEveryRouter` leaves its two tests as strict. 8474227c's change to the test of a hung webhook is stricter, but dropped the case of a node that the gateway has not seen. That has its expected failure again.
 
+A reader who did not write it found the new count in `TestEachAskIsAnsweredOnceAndHoldsNoGoroutine` as strict for every goroutine that the pool starts.
+
 ## Promises
 
 `docs/guarantees.md` lost the exception for Revokes. These are weaker:

@@ -49,7 +49,8 @@ func TestQuietWatcherOutlastsAFloodedFeed(t *testing.T) {
 	})
 
 	var slowest time.Duration
-	for i, began := 0, time.Now(); time.Since(began) < 20*time.Second; i++ {
+	// The feed falls behind the history only a few times in 20 s, and the test means nothing until it has.
+	for i, began := 0, time.Now(); time.Since(began) < 20*time.Second || compactions.Load() == 0 && time.Since(began) < time.Minute; i++ {
 		put, err := client.Put(ctx, quietKey, strconv.Itoa(i))
 		s.must(err)
 		acknowledged := time.Now()
