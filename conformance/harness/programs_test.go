@@ -13,7 +13,7 @@ func TestProgramsBuild(t *testing.T) {
 		"etcd":    func(t *testing.T) { (&Cluster{t: t}).EtcdProgram() },
 		"etcdutl": func(t *testing.T) { (&Cluster{t: t}).tool(etcdutl) },
 	}
-	for _, commit := range []string{FirstRelease, SecondRelease, ThirdRelease, LastRelease, RollingRelease} {
+	for _, commit := range Releases {
 		builds[commit] = func(t *testing.T) { Release(t, commit) }
 	}
 	for name, build := range builds {

@@ -13,9 +13,14 @@ const (
 	SecondRelease = "29af93a"
 	ThirdRelease  = "1b3e25a"
 	LastRelease   = "5fccd61" // of those that had no cluster version
+	// Version9Release is the first that had a cluster version. This build cannot talk to it.
+	Version9Release = "22ef8551"
 	// RollingRelease speaks the cluster version before this build's newest.
-	RollingRelease = "22ef8551"
+	RollingRelease = "f84e26c8"
 )
+
+// Releases has them all, from the oldest on.
+var Releases = []string{FirstRelease, SecondRelease, ThirdRelease, LastRelease, Version9Release, RollingRelease}
 
 // Release returns the program of an earlier release, built from the repository's history.
 // It skips the test in a copy that lacks that history, except in CI.

@@ -81,10 +81,6 @@ func TestTheOrderingGroupNamesOnlyAnEpochInWhichAStripeServes(t *testing.T) {
 	expect("once the stripes have rejoined", shardapi.OK, 2)
 }
 
-func TestARevokeBeforeFinalizeHasOneRevisionInAStripeThatIsAway(t *testing.T) {
-	knownbug.Shows(t, "Until finalize, a revoked lease's keys can exist at a later write's revision", endWhileAway(t, version.Oldest, revoking(1)))
-}
-
 func TestAnExpiryHasOneRevisionInAStripeThatIsAway(t *testing.T) {
 	expire := func(s *stripedShard) { s.pass(awayTTL * time.Second) }
 	knownbug.Shows(t, "An expired lease's keys can exist at a later write's revision", endWhileAway(t, version.Newest, expire))

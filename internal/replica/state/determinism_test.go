@@ -252,5 +252,5 @@ func TestRestoreRefusesCutAndForeignSnapshots(t *testing.T) {
 	}
 	snapshot[len(snapshotMagic)] = 9
 	_, err := Restore(bytes.NewReader(snapshot))
-	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, which is of cluster version 13, and this build speaks cluster versions 9 to 10: install a newer one")
+	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, which is of cluster version 13, and this build speaks cluster versions 10 to 11: install a newer one")
 }

@@ -128,11 +128,6 @@ func TestARecoveredOrderingGroupRemembersAPartThatItsStripesSawEnd(t *testing.T)
 	s.do(shardapi.OpPartRenew, s.makePart(1, 2, 0).Append(nil), shardapi.OK) // of a later grant
 }
 
-func TestARecoveredOrderingGroupRemembersAnEndedPartBeforeFinalize(t *testing.T) {
-	s, part := expiredSinceSurvivor(t, version.Oldest, true)
-	knownbug.Shows(t, "before finalize, a keep-alive succeeds over expired keys if their ordering group and the lease's home were both recovered", s.searchFor(part))
-}
-
 func TestARecoveredOrderingGroupRenewsNoExpiredPartThatItsSurvivorMissed(t *testing.T) {
 	s, part := expiredSinceSurvivor(t, version.Newest, false)
 	var remade error

@@ -218,24 +218,6 @@ func TestALossCountsOnlyAgainstLeasesFromBeforeIt(t *testing.T) {
 	})
 }
 
-func TestNoKeepAliveIsConfirmedOverAForgottenPartBeforeFinalize(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, h := withSavedLease(t, version.Oldest)
-		c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
-		if c.keys() != 1 {
-			t.Fatal("the put failed")
-		}
-		if c.overflow(h, func() {}); c.keys() > 0 {
-			t.Fatal("some keys have not expired")
-		}
-		var confirmed error
-		if c.isConfirmed(h, 1) {
-			confirmed = errors.New("it was confirmed")
-		}
-		knownbug.Shows(t, "before finalize, a keep-alive succeeds over expired keys if over 4,096 first uses of leases were lost", confirmed)
-	})
-}
-
 func TestALeaseWithNoPartIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, h := withSavedLease(t, version.Newest)
@@ -254,7 +236,7 @@ func TestALeaseWithNoPartIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
 func TestALeaseWithAPartFromBeforeFinalizeIsRenewedThoughOthersPartsAreForgotten(t *testing.T) {
 	for _, searchesFirst := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
-			c, h := withSavedLease(t, version.Oldest)
+			c, h := withSavedLease(t, version.First)
 			c.runAlone(func(ctx context.Context) { c.put(ctx, h, 1, "x") })
 			part, _ := c.peek("a", 1).PartIn("x")
 			c.shards["x"].run(shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: 100 * ttl}.Append(nil)) // to outlast the others

@@ -11,7 +11,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestGaps(t *testing.T) {
@@ -55,13 +54,6 @@ func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
 		if err := failOverTwice(w); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
-	})
-}
-
-func TestASecondFailoverBeforeFinalize(t *testing.T) {
-	eachShard(t, func(w *world, _ uint64) {
-		knownbug.Shows(t, "before finalize, a second failover waits for a follower to catch up", failOverTwice(w))
-		fillGaps(w)
 	})
 }
 
@@ -172,18 +164,6 @@ func TestAFailoverAfterAMissedMove(t *testing.T) {
 	}
 	fillGaps(w)
 	w.awaitRecovery()
-}
-
-func TestAFailoverAfterAMissedMoveBeforeFinalize(t *testing.T) {
-	w := newWorld(1, nil)
-	defer w.stop()
-	missAMove(w, false)
-	var waits error
-	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
-		waits = errors.New("no write succeeds")
-	}
-	fillGaps(w)
-	knownbug.Shows(t, "before finalize, a failover waits for a follower that has missed a change of members", waits)
 }
 
 // The usual faults seldom put a change of members in a gap. Here they begin as a follower returns that has missed some.

@@ -123,19 +123,14 @@ func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(t *testing.T) {
 		w.require(recoveryLimit, "it does not begin", func() bool {
 			return w.leader() != nil && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil || !m.process.node.Status().Healthy })
 		})
-		finalized := seed%2 == 0
-		if finalized {
-			w.finalize()
-		}
+		heartbeatsOnly := seed%2 == 1
 		m := w.machines[w.leader().id%3]
 		old, at := m.takeImage(), m.process.node.Status().Last.Index
 		w.require(recoveryLimit, "it takes no entries", func() bool { return m.process.applied.Index > at+10 })
-		if m.returnTo(old); !finalized && w.leader().process.log.Standing().Mileages != "" {
-			t.Fatalf("seed %d: the version rose too soon", seed)
-		}
+		m.returnTo(old)
 		leader := w.leader()
 		leader.loses = func(sent consensus.Message) bool {
-			return !finalized && sent.Raft.GetTo() == m.member && sent.Raft.GetType() != raftpb.MsgHeartbeat
+			return heartbeatsOnly && sent.Raft.GetTo() == m.member && sent.Raft.GetType() != raftpb.MsgHeartbeat
 		}
 		m.startAfter(20 * time.Millisecond)
 		w.require(time.Second, "the old log is trusted", func() bool { return m.process != nil && m.process.log.Standing().Lost })

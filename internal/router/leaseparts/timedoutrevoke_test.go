@@ -8,16 +8,16 @@ import (
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
-func TestARevokeThatTimesOutIsWholeBeforeFinalize(t *testing.T) {
-	if err := stopHolderInRevoke(t, version.Newest); err != nil {
-		t.Errorf("after finalize, %v", err)
+func TestARevokeThatTimesOutIsWholeAtEachVersion(t *testing.T) {
+	for v := version.Oldest; v <= version.Newest; v++ {
+		if err := stopHolderInRevoke(t, v); err != nil {
+			t.Errorf("at version %d, %v", v, err)
+		}
 	}
-	knownbug.Shows(t, "before finalize, a Revoke that timed out can stay partial", stopHolderInRevoke(t, version.Oldest))
 }
 
 // stopHolderInRevoke has x down from the moment that the home ends the lease, until the Revoke has timed out.
