@@ -31,10 +31,16 @@ type heldLine struct {
 }
 
 func dialHeld(t *testing.T, cluster *harness.Cluster, endpoint string) (*clientv3.Client, *heldLine) {
+	address, l := listenHeld(t, endpoint)
+	return cluster.Dial(nil, address), l
+}
+
+// listenHeld returns the address at which one client can reach endpoint over a heldLine.
+func listenHeld(t *testing.T, endpoint string) (address string, l *heldLine) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
-	l := new(heldLine)
+	l = new(heldLine)
 	l.router, err = net.Dial("tcp", endpoint)
 	must(t, err)
 	go func() {
@@ -44,7 +50,7 @@ func dialHeld(t *testing.T, cluster *harness.Cluster, endpoint string) (*clientv
 			_, _ = io.Copy(l, client)
 		}
 	}()
-	return cluster.Dial(nil, listener.Addr().String()), l
+	return listener.Addr().String(), l
 }
 
 func (l *heldLine) Write(b []byte) (int, error) {

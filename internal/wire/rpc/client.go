@@ -140,7 +140,7 @@ func (c *Conn) beginLocked(method string, timeout time.Duration) (id uint32, err
 	}
 	start := t.beginHeadersLocked(id, 0)
 	t.usualFieldsLocked(&last.fields, ":method", "POST", ":scheme", c.scheme, ":path", method, ":authority", c.authority,
-		"content-type", contentType, "te", "trailers", "grpc-timeout", last.timeoutField)
+		"content-type", contentType, "te", "trailers", "user-agent", ownUserAgent, "grpc-timeout", last.timeoutField)
 	t.endHeadersLocked(start)
 	return id, nil
 }

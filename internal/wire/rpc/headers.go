@@ -22,7 +22,8 @@ type headers struct {
 	httpStatus, code, message       string
 	scheme, authority, length       string
 	isGRPC, requiresLeader          bool
-	byGRPCGo, byClientV3            bool
+	userAgent                       string
+	byClientV3                      bool
 	origin                          string // see StepHeader
 	cleansUp                        bool
 	traceParent                     string
@@ -85,7 +86,7 @@ func (h *headers) set(f hpack.HeaderField) {
 	case "hasleader":
 		h.requiresLeader = f.Value == "true"
 	case "user-agent":
-		h.byGRPCGo = strings.HasPrefix(f.Value, "grpc-go/")
+		h.userAgent = f.Value
 	case "client-api-version":
 		h.byClientV3 = true
 	case StepHeader, CleanUpHeader:

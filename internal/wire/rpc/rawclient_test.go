@@ -35,7 +35,7 @@ func do(...error) {}
 // requestBlock encodes a request's headers. more holds names and values that add to or override them.
 func (s *script) requestBlock(method string, more ...string) []byte {
 	s.block.Reset()
-	fields := []string{":method", "POST", ":scheme", "http", ":path", method, "content-type", contentType}
+	fields := []string{":method", "POST", ":scheme", "http", ":path", method, "content-type", contentType, "user-agent", grpcGoAgent}
 	for ; len(more) > 0; more = more[2:] {
 		if i := slices.Index(fields, more[0]); i >= 0 {
 			fields[i+1] = more[1]

@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"testing"
 	"time"
-
-	"golang.org/x/net/http2"
 )
 
 func TestOnlyManySlowCallsMakeAConnectionWorthPolling(t *testing.T) {
@@ -116,7 +114,7 @@ func TestEachOfOverlappingPingsShowsOnlyItsOwnTime(t *testing.T) {
 	eventually(t, "polling", call.t.isPolled)
 	between := time.Now()
 	call.conn.ProbeAgain()
-	second := readUntil(c, func(f *http2.PingFrame) bool { return !f.IsAck() }).Data
+	second := c.nextPing()
 	do(c.WritePing(true, first))
 	if await(t, seen); call.conn.Seen().Asked.After(between) {
 		t.Error("the answer to the first ping passed for that to the second")

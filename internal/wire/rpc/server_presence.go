@@ -16,16 +16,28 @@ import (
 // A request may have spent any time in a socket, behind a cut or a pause, and its timeout does not say when it began.
 // Pings bound that with no common clock. A request that follows a ping's acknowledgement was sent after
 // that ping, and a client that gave up before the ping reached it has said so ahead of the acknowledgement.
+//
+// That holds for GoLibrary. Others put an acknowledgement ahead of the requests and resets that they have queued,
+// and write those straight after it. So a probe of such a client is two pings: the second leaves when the first is
+// acknowledged, and its acknowledgement follows all that was queued when the first arrived.
+//
 // A connection is pinged only when a handler asks or while it is polled, so one that is idle costs nothing.
 type pings struct {
 	last    atomic.Pointer[presence.Sighting]
 	swapped atomic.Bool // a swap has come since a get was last answered
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
 
-	answered uint32      // the number of the last that was
-	pingedAt []time.Time // of those under way, oldest first
+	twice    bool       // a call has come from a library other than GoLibrary
+	answered uint32     // the number of the last that was
+	underWay []sentPing // oldest first
 	givenUp  uint64
 	waiting  []func(open bool)
+}
+
+// A sentPing is one that has not been acknowledged.
+type sentPing struct {
+	probedAt time.Time // when the first ping of its probe left
+	second   bool
 }
 
 // Tie returns what the call's writes must carry.
@@ -38,7 +50,7 @@ func (c *Call) Tie() presence.Tie {
 	return tie
 }
 
-// Seen returns what the last acknowledged ping showed.
+// Seen returns what the last answered probe showed.
 func (c *serverConn) Seen() (s presence.Sighting) {
 	if last := c.pings.last.Load(); last != nil {
 		s = *last
@@ -84,8 +96,8 @@ const mostPings = 16
 func (c *serverConn) ProbeAgain() {
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	if c.t.polled && len(c.pings.pingedAt) < mostPings {
-		c.sendPingLocked()
+	if c.t.polled && len(c.pings.underWay) < mostPings {
+		c.sendProbeLocked()
 	}
 }
 
@@ -108,35 +120,42 @@ func (c *serverConn) pingLocked() {
 		return
 	}
 	if trip := c.Seen().RoundTrip; trip < farTrip {
-		c.sendPingLocked()
+		c.sendProbeLocked()
 	} else {
 		time.AfterFunc(min(trip, 4*farTrip)/32, func() {
 			c.t.mu.Lock()
-			c.sendPingLocked()
+			c.sendProbeLocked()
 			c.t.unlock()
 		})
 	}
 }
 
-func (c *serverConn) sendPingLocked() {
+func (c *serverConn) sendProbeLocked() { c.sendPingLocked(sentPing{probedAt: time.Now()}) }
+
+func (c *serverConn) sendPingLocked(ping sentPing) {
 	if p := &c.pings; c.t.err == nil {
 		p.pinging.Store(true)
-		p.pingedAt = append(p.pingedAt, time.Now())
-		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.answered+uint32(len(p.pingedAt)))
+		p.underWay = append(p.underWay, ping)
+		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.answered+uint32(len(p.underWay)))
 	}
 }
 
 func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	p := &c.pings
 	i := uint32(payload) - p.answered - 1
-	if payload > math.MaxUint32 || i >= uint32(len(p.pingedAt)) {
+	if payload > math.MaxUint32 || i >= uint32(len(p.underWay)) {
 		return false
 	}
-	seen := c.Seen().Next(p.pingedAt[i], c.t.in.now.Sub(p.pingedAt[i]))
-	p.answered, p.pingedAt = uint32(payload), slices.Delete(p.pingedAt, 0, int(i)+1)
+	ping := p.underWay[i]
+	p.answered, p.underWay = uint32(payload), slices.Delete(p.underWay, 0, int(i)+1)
+	if p.twice && !ping.second {
+		c.sendPingLocked(sentPing{probedAt: ping.probedAt, second: true})
+		return true
+	}
+	seen := c.Seen().Next(ping.probedAt, c.t.in.now.Sub(ping.probedAt))
 	seen.GivenUp = p.givenUp
 	p.last.Store(&seen)
-	p.pinging.Store(len(p.pingedAt) > 0)
+	p.pinging.Store(len(p.underWay) > 0)
 	if tell := p.takeWaitingLocked(true); tell != nil {
 		c.t.afterRead = append(c.t.afterRead, tell)
 	}
