@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"sync"
 	"testing"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -65,7 +64,7 @@ func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
 	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
 }
 
-func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
+func TestAReadSettlesAPutAtARouterButNotBehindTheProxy(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	must(t, putLate(t, cluster, cluster.Endpoints("")[0]))
@@ -92,13 +91,7 @@ func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
 	}
 	_, err := line.router.Write(request) // and the cancel stays behind
 	must(t, err)
-	var late error
-	for end := time.Now().Add(harness.Patience); late == nil && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if applied() {
-			late = errors.New("it was applied after a read had missed it")
-		}
-	}
-	knownbug.Shows(t, "a read does not settle the write of a caller behind the proxy", late)
+	eventually(t, "the put to land late, as the manual says that it can", applied)
 }
 
 // putLate lets a put arrive after its caller has given up, and a read has missed it. It returns an error if that put is applied.

@@ -1,7 +1,6 @@
 package operate
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -181,7 +180,7 @@ func TestRecoverNoticesAVoterThatOnlyALogHas(t *testing.T) {
 }
 
 // Every file and disk that is left is as if d had never been added.
-func TestRecoverNoticesAnAddedMachineThatLeftNoTrace(t *testing.T) {
+func TestRecoverWarnsOfButOverlooksAnAddedMachineThatLeftNoTrace(t *testing.T) {
 	t.Parallel()
 	f, client, oldFile := moveAReplicaToD(t)
 	f.startThreeFrom(oldFile)
@@ -189,11 +188,9 @@ func TestRecoverNoticesAnAddedMachineThatLeftNoTrace(t *testing.T) {
 	f.recoverOnC("--shard", "default")
 	f.start("d")
 	expect(t, client, "old", "v")
-	var lost error
-	if len(list(t, client, "new").Kvs) == 0 {
-		lost = errors.New("a write that d has is gone")
+	if len(list(t, client, "new").Kvs) != 0 {
+		t.Error("the write that only d had is back, but the manual says that it is lost")
 	}
-	knownbug.Shows(t, "a recovery overlooks a silent machine of which no trace is left", lost)
 }
 
 func TestARecoveryServesNothingThatTheCallersFileDenies(t *testing.T) {

@@ -13,8 +13,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // The backup's manifest is edited, in place of the clock: first so that a restore begins a day ahead, and then so that the others are a day behind it.
@@ -81,7 +79,9 @@ func TestARestoreWithAClockThatIsBehind(t *testing.T) {
 		t.Errorf("a watch from the abandoned history got %v, %v", got.Events, got.Err())
 	}
 	check(t, late.Close())
-	knownbug.Shows(t, "a restore with a clock that is behind issues revisions again", writeAgain())
+	if writeAgain() == nil {
+		t.Error("revisions rose with no witness of the earlier restores, but the manual says that they go by the clock")
+	}
 
 	write(t, name, regexp.MustCompile(`"taken": ".*"`).ReplaceAllString(manifest, `"taken": "`+tomorrow.Format(time.RFC3339)+`"`))
 	f.wipe("a", "b", "c")

@@ -1,6 +1,6 @@
 # A replica that differs serves until it is compared
 
-**Found by** a reading of the manual against the promises. **Narrowed, and open.** No test has ever made replicas differ but by writing their files itself.
+**Found by** a reading of the manual against the promises. **Narrowed.** A limit in the manual, since [its proof holds](../nine-limits-checked.md). No test has ever made replicas differ but by writing their files itself.
 
 **How it showed.** A replica whose keys were not its peers' answered reads, and could lead, until the next comparison, 15 to 45 minutes after the last.
 

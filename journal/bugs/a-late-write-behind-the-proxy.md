@@ -1,6 +1,6 @@
 # Behind `grpc-proxy`, a write lands after a read has missed it
 
-**Open. Found by** [the work on late writes](late-write-after-read.md). A caller gives up a put that is still on its way to the proxy, and reads. The proxy then receives the put, and sends it on.
+A limit in the manual, since [its proof holds](../nine-limits-checked.md). **Found by** [the work on late writes](late-write-after-read.md). A caller gives up a put that is still on its way to the proxy, and reads. The proxy then receives the put, and sends it on.
 
 **Why no store can prevent it.** Take two runs, in which a read is answered at time t, and a put reaches the proxy just afterwards.
 

@@ -1,6 +1,6 @@
 # A partition passes for an outage of the rules
 
-**Open.** No gateway can fix it and keep renewals going.
+A limit in the manual, since [its proof holds](../nine-limits-checked.md). No gateway can fix it and keep renewals going.
 
 **Found by** a review of [the fix for an outage of the rules](an-outage-of-the-rules-fails-renewals.md). A gateway and all its apiservers are cut off from the rules' shard, and a webhook is added on the other side. The gateway goes on writing past it.
 

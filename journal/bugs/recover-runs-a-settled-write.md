@@ -1,6 +1,6 @@
 # Recovering any shard can run a write that a read had settled
 
-**Found by** an independent recorded check. **Open**: `recover` cannot tell. The manual had said this of striped shards only.
+**Found by** an independent recorded check. A limit in the manual, since [its proof holds](../nine-limits-checked.md): `recover` cannot tell. The manual had said this of striped shards only.
 
 **How it shows.** A leader loses its peers, logs a range delete that times out, and dies. The peers serve a list with all 30 keys, and then lose their disks. After `recover --accept-data-loss` from the old leader, no key is left: 3 of 3.
 
