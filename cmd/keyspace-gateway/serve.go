@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/gateway"
+	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/host/adminserver"
 	"example.com/keyspace.git/internal/host/pulse"
 	"example.com/keyspace.git/internal/host/share"
@@ -28,6 +29,8 @@ const mostHugeBytes = 4 << 30
 type serveOptions struct {
 	gateway.Options
 	listen, metricsListen string
+	tlsMinVersion         string
+	tlsCipherSuites       []string
 	direct                directFlags
 }
 
@@ -56,6 +59,8 @@ func serveCommand() *cobra.Command {
 	required(&o.Files.ClientCA, "client-ca-file", "the authorities of callers' certificates: the apiservers' own --client-ca-file")
 	required(&o.Files.ProxyCert, "proxy-client-cert-file", "the certificate by which apiservers know the gateway for a front proxy")
 	required(&o.Files.ProxyKey, "proxy-client-key-file", "the key of --proxy-client-cert-file")
+	flags.StringVar(&o.tlsMinVersion, "tls-min-version", "VersionTLS12", "the oldest TLS that callers may use: VersionTLS12 or VersionTLS13")
+	flags.StringSliceVar(&o.tlsCipherSuites, "tls-cipher-suites", nil, "the ciphers of TLS 1.2, named as for kube-apiserver (default: those with ECDHE, and GCM or ChaCha20)")
 	flags.StringSliceVar(&o.APIServers, "apiservers", nil, "the URLs of the apiservers (default: the kubeconfig's server)")
 	flags.StringSliceVar(&o.LeaseAPIServers, "lease-apiservers", nil, "the URLs of apiservers that are kept for nodes' Leases")
 	flags.StringVar(&o.metricsListen, "metrics-listen", "", "an address at which to serve /metrics, /livez and /readyz, without TLS")
@@ -71,6 +76,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	memory, err := share.MachineMemory()
 	if err != nil {
 		return fmt.Errorf("find how much memory there is: %w", err)
+	}
+	if o.TLS, err = front.ParseTLSPolicy(o.tlsMinVersion, o.tlsCipherSuites); err != nil {
+		return err
 	}
 	if o.Direct, err = o.direct.options(); err != nil {
 		return err

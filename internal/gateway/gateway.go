@@ -45,6 +45,7 @@ const (
 // Options configures a Gateway.
 type Options struct {
 	Files identity.Files
+	TLS   front.TLSPolicy
 	// APIServers are URLs. If there are none, the kubeconfig's server is used. LeaseAPIServers get the nodes' Leases while they are well.
 	APIServers, LeaseAPIServers []string
 	// Memory is the bytes that the process may use.
@@ -103,7 +104,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
 	g.front, err = front.Serve(ctx, listener, front.Options{
-		Handler: g.handler, Take: g.handler.take, Credentials: g.credentials.Load, Log: o.Log,
+		Handler: g.handler, Take: g.handler.take, Credentials: g.credentials.Load, TLS: o.TLS, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),
 	})
 	if err != nil {

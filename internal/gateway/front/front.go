@@ -40,6 +40,7 @@ type Options struct {
 	// Take is h2's, for a request of the given peer.
 	Take            func(*Peer, h2.Head) h2.Taker
 	Credentials     func() *identity.Credentials
+	TLS             TLSPolicy
 	MostConnections int
 	Log             *slog.Logger
 }
@@ -73,11 +74,12 @@ func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, erro
 	s := &Server{Options: o, Loops: loops, listener: listener, places: greeting.NewPlaces(max(half, runtime.GOMAXPROCS(0)*3/4)), secured: newHandoff(listener.Addr())}
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
-		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
+		NextProtos:                  []string{"h2", "http/1.1"},
 		DynamicRecordSizingDisabled: true,                  // or an answer of a few KiB would take several writes
 		ClientAuth:                  tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.Credentials().Serving, nil },
 	}
+	o.TLS.apply(s.tls)
 	s.http = &http.Server{
 		Handler: o.Handler, IdleTimeout: idleTimeout, ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: mostHeaderBytes,
 		ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
