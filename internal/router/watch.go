@@ -34,11 +34,20 @@ func registerOverflow(metrics prometheus.Registerer, servers []*rpc.Server) {
 		func() float64 { _, dropped := sum(); return dropped })
 }
 
+// watchDialects tell an etcd client by the gRPC library that it is built on.
+var watchDialects = map[rpc.Library]fanout.Dialect{
+	rpc.GoLibrary:      fanout.GoDialect,
+	rpc.NodeLibrary:    fanout.NodeDialect,
+	rpc.PythonLibrary:  fanout.PythonDialect,
+	rpc.UnknownLibrary: fanout.UnknownDialect,
+}
+
 // watch serves a stream until ctx ends, but returns at once.
 func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 	p.watchStreams.Store(stream, nil)
 	keep := context.AfterFunc(ctx, func() { stream.Abort(rpctypes.ErrGRPCStopped) })
-	fanout.Serve(stream, p.watchResolver(stream), func() {
+	client := fanout.Client{Resolve: p.watchResolver(stream), Header: p.home.appendHeader, Dialect: watchDialects[stream.Library()]}
+	fanout.Serve(stream, client, func() {
 		keep()
 		p.watchStreams.Delete(stream)
 		stream.End(rpctypes.ErrGRPCWatchCanceled)

@@ -52,9 +52,7 @@ type bench struct {
 
 func newBench(b *testing.B) *bench {
 	r := &bench{B: b, tap: make(tap), revision: 1, done: newSignal()}
-	r.hub = NewHub(Options{Source: r.tap, Log: slog.New(slog.DiscardHandler), Header: func(b []byte, revision int64) []byte {
-		return etcdwire.AppendHeader(b, 1, 2, revision, 3)
-	}})
+	r.hub = NewHub(Options{Source: r.tap, Log: slog.New(slog.DiscardHandler), Header: appendTestHeader})
 	b.Cleanup(r.hub.Close)
 	return r
 }
@@ -68,7 +66,7 @@ func (b *bench) open(streams, each, responses int, request func(i int) *pb.Watch
 			if b.awaited.Add(-1) == 0 {
 				b.done.send()
 			}
-		}}, (&testShard{hub: b.hub}).resolve, func() {})
+		}}, Client{Resolve: (&testShard{hub: b.hub}).resolve}, func() {})
 		go func() {
 			for j := range each {
 				c.create(request(i*each + j))

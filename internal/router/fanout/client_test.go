@@ -43,12 +43,20 @@ func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
 }
 
 func dialWithRoom(tb testing.TB, resolve Resolver, hasLeader bool, room int) *testClient {
+	return dialAs(tb, GoDialect, resolve, hasLeader, room)
+}
+
+func appendTestHeader(b []byte, revision int64) []byte {
+	return etcdwire.AppendHeader(b, 1, 2, revision, 3)
+}
+
+func dialAs(tb testing.TB, dialect Dialect, resolve Resolver, hasLeader bool, room int) *testClient {
 	c := &testClient{
 		tb: tb, hasLeader: hasLeader, room: room, woken: newSignal(),
 		requests: make(chan []byte, 1000), responses: make(chan []byte), ended: make(chan struct{}),
 	}
 	c.ctx, c.abort = context.WithCancelCause(context.Background())
-	Serve(c, resolve, func() {
+	Serve(c, Client{Resolve: resolve, Header: appendTestHeader, Dialect: dialect}, func() {
 		c.status = context.Cause(c.ctx)
 		close(c.ended)
 	})

@@ -3,6 +3,8 @@ package fanout
 import (
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 func TestOnlyAStreamWithoutWatchesPausesAfterARefusal(t *testing.T) {
@@ -19,5 +21,36 @@ func TestOnlyAStreamWithoutWatchesPausesAfterARefusal(t *testing.T) {
 				t.Errorf("answer %d took %v", i, time.Since(began))
 			}
 		}
+	})
+}
+
+func TestNoRefusalEndsAStreamThatHasAnotherRequestWaiting(t *testing.T) {
+	for _, dialect := range []Dialect{NodeDialect, PythonDialect} {
+		withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
+			c := dialAs(t, dialect, s.resolve, false, testRoomBytes)
+			// The stream is not woken for the first, so it reads the two together.
+			c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefix("a", -1)}})
+			c.create(prefix("b", 0))
+			created, canceled := c.next(), c.next()
+			if !created.Created || !canceled.Canceled || canceled.WatchId != created.WatchId {
+				t.Errorf("dialect %d was refused with %v and %v", dialect, created, canceled)
+			}
+			c.expect("1@1 created")
+			s.put("b1", "")
+			c.expect("1@2 b1")
+		})
+	}
+}
+
+func TestARefusalCancelsOnlyTheIDThatWasAskedFor(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
+		c := dialAs(t, NodeDialect, s.resolve, false, testRoomBytes)
+		c.watch(&pb.WatchCreateRequest{Key: []byte("a"), WatchId: 7})
+		c.create(&pb.WatchCreateRequest{Key: []byte("b"), RangeEnd: []byte("a"), WatchId: 8})
+		c.expect("8@1 created", "8@0 canceled: "+errEmptyRange.Error())
+		c.create(&pb.WatchCreateRequest{Key: []byte("b"), WatchId: 7})
+		c.expect("-1@1 created canceled: " + errDuplicateID.Error())
+		s.put("a", "")
+		c.expect("7@2 a")
 	})
 }

@@ -22,9 +22,6 @@ const (
 	maxWaitingRequests = 128
 	// A waiting request holds its key in its message, and at both ends of its range.
 	requestCopies = 3
-	// clientv3 forgets a refused watch before that watch's goroutine has reported back, and waits for ever if its stream's
-	// last watch ends first. So on a stream without watches, the creation that follows a refusal waits for refusalPause.
-	refusalPause = 100 * time.Millisecond
 )
 
 // The first two are etcd's words.
@@ -64,7 +61,7 @@ func (s *stream) receive() {
 			return
 		}
 		if create := r.message.GetCreateRequest(); create != nil {
-			r.route(create, s.resolve)
+			r.route(create, s.client.Resolve)
 			if s.refused {
 				s.refused, r.due = false, time.Now().Add(refusalPause)
 				time.AfterFunc(refusalPause, s.conn.Wake)
@@ -144,16 +141,8 @@ func (s *stream) handle(r *request) bool {
 
 func (s *stream) create(r *request, reply response) {
 	w, err := s.newWatcher(r)
-	if err != nil && s.mayBeOfProxy(r.message.GetCreateRequest()) {
-		reply.id = s.freeID()
-		s.send(reply)
-		s.send(response{revision: pastEveryWatch, id: reply.id, canceled: true, compacted: 1, reason: status.Convert(err).Message()})
-		return
-	}
 	if err != nil {
-		reply.id, reply.canceled, reply.reason = noWatchID, true, status.Convert(err).Message()
-		s.refused = len(s.watchers) == 0
-		s.send(reply)
+		s.refuse(r.message.GetCreateRequest(), reply, err)
 		return
 	}
 	reply.id = w.id

@@ -15,17 +15,17 @@ const (
 
 // A response is a WatchResponse but for its events.
 type response struct {
-	hub                         *Hub // supplies the header; without one it has only the revision
+	hub                         *Hub // supplies the header; without one, Client.Header does
 	revision, id, compacted     int64
 	created, canceled, fragment bool
 	reason                      string
 }
 
-func (r response) append(b []byte) []byte {
+func (r response) append(b []byte, to *Client) []byte {
 	if r.hub != nil {
 		b = r.hub.options.Header(b, r.revision)
 	} else {
-		b = etcdwire.AppendHeader(b, 0, 0, r.revision, 0)
+		b = to.Header(b, r.revision)
 	}
 	b = etcdwire.AppendInt(b, 2, r.id)
 	b = appendFlag(b, 3, r.created)
@@ -131,7 +131,7 @@ func (e *encoder) addWithoutPrev(raw []byte) {
 // flush sends r with the events gathered.
 func (e *encoder) flush(s *stream, r response) {
 	start := len(e.pieces)
-	e.pieces = r.append(e.pieces)
+	e.pieces = r.append(e.pieces, &s.client)
 	e.parts[0] = e.pieces[start:]
 	s.room -= len(e.parts[0]) + e.size
 	if s.conn.Post(e.parts...) {

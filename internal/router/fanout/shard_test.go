@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -42,7 +41,7 @@ type testShard struct {
 func newTestShard(tb testing.TB, o Options) *testShard {
 	s := &testShard{tb: tb, leader: state.New(), follower: state.New(), born: time.Now()}
 	o.Source, o.Log = s, slog.New(slog.DiscardHandler)
-	o.Header = func(b []byte, revision int64) []byte { return etcdwire.AppendHeader(b, 1, 2, revision, 3) }
+	o.Header = appendTestHeader
 	s.hub = NewHub(o)
 	tb.Cleanup(func() {
 		s.hub.Close()

@@ -105,10 +105,10 @@ func (h *Hub) stalledTooLong(w *watcher) bool {
 }
 
 // endStalled ends the whole stream, since only that gives clientv3's caller an error. If the stream has other
-// watches and does not require a leader, it cancels the stalled ones alone.
+// watches and does not require a leader, it cancels the stalled ones alone, unless the library would hide that.
 func (s *stream) endStalled() (aborted bool) {
 	stalled := slices.DeleteFunc(slices.Collect(maps.Values(s.watchers)), func(w *watcher) bool { return !w.hub.stalledTooLong(w) })
-	if len(stalled) > 0 && (len(stalled) == len(s.watchers) || s.conn.RequiresLeader()) {
+	if len(stalled) > 0 && (len(stalled) == len(s.watchers) || s.conn.RequiresLeader() || !s.client.Dialect.reportsCancellation()) {
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
 		return true
 	}

@@ -55,10 +55,12 @@ func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, whole *testShard, mixed *testClient) {
 		s := addStripe(whole)
 		alone, strict, late := dial(t, s.resolve, false), dial(t, s.resolve, true), dial(t, s.resolve, false)
-		for _, c := range []*testClient{alone, strict, mixed} {
+		python := dialAs(t, PythonDialect, s.resolve, false, testRoomBytes)
+		for _, c := range []*testClient{alone, strict, mixed, python} {
 			c.watch(prefix("a", 0))
 		}
 		strict.watch(prefix("c", 0))
+		python.watch(prefix("c", 0))
 		mixed.watch(prefix("b", 0))
 		loseWith := func(key string) {
 			s.down.Store(true)
@@ -71,14 +73,14 @@ func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {
 		loseWith("a1")
 		alone.expectSilence(stallLimit - time.Second)
 		s.down.Store(false)
-		for _, c := range []*testClient{alone, strict, mixed} {
+		for _, c := range []*testClient{alone, strict, mixed, python} {
 			c.expect("0@2 a1")
 		}
 
 		loseWith("a2")
 		late.watch(prefix("a1", 1))
 		time.Sleep(stallLimit + 2*stallCheckEvery)
-		for name, c := range map[string]*testClient{"alone": alone, "strict": strict, "late": late} {
+		for name, c := range map[string]*testClient{"alone": alone, "strict": strict, "late": late, "python": python} {
 			if !errors.Is(context.Cause(c.ctx), rpctypes.ErrGRPCNoLeader) {
 				t.Errorf("the stream %s ended with %v", name, context.Cause(c.ctx))
 			}

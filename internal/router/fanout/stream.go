@@ -46,9 +46,17 @@ type Stream interface {
 // and its range. Its error refuses that watch alone.
 type Resolver func(key, end []byte) (*Hub, shardapi.KeyRange, error)
 
+// A Client is what the router knows of the one that makes a Watch call.
+type Client struct {
+	Resolve Resolver
+	// Header appends the header field of a response that belongs to no hub.
+	Header  func(b []byte, revision int64) []byte
+	Dialect Dialect
+}
+
 // Serve starts answering a Watch call. It calls ended once the call's context has ended and its watches are gone.
-func Serve(conn Stream, resolve Resolver, ended func()) {
-	s := &stream{conn: conn, ctx: conn.Context(), resolve: resolve, watchers: make(map[int64]*watcher)}
+func Serve(conn Stream, client Client, ended func()) {
+	s := &stream{conn: conn, ctx: conn.Context(), client: client, watchers: make(map[int64]*watcher)}
 	conn.Detach(s.turn, func() {
 		s.close()
 		ended()
@@ -56,10 +64,10 @@ func Serve(conn Stream, resolve Resolver, ended func()) {
 }
 
 type stream struct {
-	conn    Stream
-	ctx     context.Context
-	resolve Resolver
-	inbox   inbox
+	conn   Stream
+	ctx    context.Context
+	client Client
+	inbox  inbox
 
 	mu       sync.Mutex // held through a turn
 	room     int        // the bytes that this turn may still send
