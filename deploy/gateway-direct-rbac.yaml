@@ -3,7 +3,7 @@ apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: keyspace-gateway-direct}
 rules:
-  - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
+  - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews, selfsubjectrulesreviews], verbs: [create]}
   - {apiGroups: [""], resources: [namespaces, resourcequotas], verbs: [list, watch]}
   - apiGroups: [admissionregistration.k8s.io]
     resources: [mutatingwebhookconfigurations, validatingwebhookconfigurations, mutatingadmissionpolicies, validatingadmissionpolicies]
@@ -39,4 +39,4 @@ spec:
   rules:
     - subjects: [{kind: User, user: {name: keyspace-gateway}}, {kind: User, user: {name: "keyspace-gateway:probe"}}]
       resourceRules: [{apiGroups: ["*"], resources: ["*"], verbs: ["*"], namespaces: ["*"], clusterScope: true}]
-      nonResourceRules: [{nonResourceURLs: [/version, /metrics], verbs: [get]}]
+      nonResourceRules: [{nonResourceURLs: [/version, /metrics, /apis/*], verbs: [get]}]

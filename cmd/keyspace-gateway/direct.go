@@ -18,6 +18,7 @@ import (
 type directFlags struct {
 	resources, authorizers []string
 	files                  clearance.Files
+	unaudited              bool
 	dir, config, cert, key string
 }
 
@@ -28,6 +29,9 @@ func (f *directFlags) add(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.resources, "direct", nil, "write nodes' events, their leases or both straight to the store, as in events,leases")
 	flags.StringVar(&f.files.AuditPolicy, "audit-policy-file", "", "with --direct: a copy of the apiservers' file, or none")
 	flags.StringVar(&f.files.Encryption, "encryption-provider-config", "", "with --direct: a copy of the apiservers' file, or none")
+	// This keeps direct writes where the apiservers have an audit policy. It is off by default, since no test finds every rule that the gateway's copy
+	// of the policy lacks. Turn it on if the nodes' Events and Leases need no audit. See journal/bugs/a-direct-write-misses-the-audit-log.md.
+	flags.BoolVar(&f.unaudited, "direct-unaudited", false, "with --direct: write directly even if the apiservers have an audit policy, since these writes need no audit")
 	flags.StringSliceVar(&f.authorizers, "authorization-mode", nil, "with --direct: the apiservers' authorizers in their order, if one is a webhook")
 	flags.StringVar(&f.dir, "dir", "", "with --direct: the directory that the store runs from on this machine")
 	flags.StringVar(&f.config, "config", "", "with --direct: the store's cluster file, on a machine that runs none of it")
@@ -43,7 +47,7 @@ func (f *directFlags) options() (_ *direct.Options, err error) {
 	if len(f.resources) == 0 {
 		return nil, nil
 	}
-	o := &direct.Options{Settings: clearance.Settings{Files: f.files, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
+	o := &direct.Options{Settings: clearance.Settings{Files: f.files, Unaudited: f.unaudited, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.resources))) {
 		resource := clearance.Resource(name)
 		if resource != clearance.Events && resource != clearance.Leases {

@@ -13,15 +13,14 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // TestDirectChecksTheOperatorsWord has a gateway whose audit policy and order of authorizers are not always the apiservers'.
 func TestDirectChecksTheOperatorsWord(t *testing.T) {
 	d := startDirectTest(t)
 	must(t, d.gateway.Kill())
-	d.plane.gatewayFlags = append(d.plane.gatewayFlags, "--authorization-mode=Node,Webhook,RBAC")
+	plainFlags := append(d.plane.gatewayFlags, "--authorization-mode=Node,Webhook,RBAC")
+	d.plane.gatewayFlags = append(slices.Clip(plainFlags), "--direct-unaudited")
 	d.startGateway()
 	webhook := d.webhookThatRefusesTheNode(t)
 	restart := func(mode, policy string) {
@@ -72,17 +71,19 @@ func TestDirectChecksTheOperatorsWord(t *testing.T) {
 		}
 	})
 	t.Run("ACopyLacksARuleThatNamesANode", func(t *testing.T) {
-		var symptom error
-		if storedDirectly(t, "system:node:named", shop, "named") {
-			symptom = unlogged
+		defer func(g gateway, flags []string) { d.gateway, d.plane.gatewayFlags = g, flags }(d.gateway, d.plane.gatewayFlags)
+		d.plane.gatewayFlags = plainFlags
+		d.gateway = d.plane.startGateway(d.plane.apiservers...)
+		defer func() { must(t, d.gateway.Kill()) }()
+		if storedDirectly(t, "give the gateway --direct-unaudited", shop, "named") || strings.Contains(d.gateway.log(t), "writing directly") {
+			t.Error(unlogged)
 		}
-		knownbug.Shows(t, "a stale copy of the audit policy", symptom)
 	})
 	t.Run("NoCopy", func(t *testing.T) {
 		d.plane.gatewayFlags = append(d.plane.gatewayFlags, "--audit-policy-file=none")
 		unaware := d.plane.startGateway(d.plane.apiservers...)
 		defer func() { must(t, unaware.Kill()) }()
-		if unaware.awaitLog(t, "it has an audit policy"); strings.Contains(unaware.log(t), "writing directly") {
+		if unaware.awaitLog(t, "it has an audit policy: give the gateway a copy"); strings.Contains(unaware.log(t), "writing directly") {
 			t.Error("it has written directly")
 		}
 	})

@@ -16,10 +16,14 @@ import (
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
+const admissionAPI = "/apis/admissionregistration.k8s.io"
+
 const webhookForAll = `{"metadata": {"name": "all", "resourceVersion": "9"}, "webhooks": [{"rules": [{"operations": ["*"], "apiGroups": ["*"], "resources": ["*"]}]}]}`
 
 // A rulebook answers the questions by which writes are cleared. Its watches have no news but the webhook.
 type rulebook struct {
+	needsAudit bool // the operator does not give --direct-unaudited
+
 	cutOff    atomic.Bool // from the store
 	down      atomic.Bool // the shard with the rules is
 	restored  atomic.Bool // to before the namespace was made
@@ -34,9 +38,18 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 	case path == "/metrics":
 		fmt.Fprintln(w, `apiserver_admission_controller_admission_duration_seconds_count{name="NodeRestriction"} 1`)
 		fmt.Fprintln(w, `apiserver_authorization_decisions_total{type="Node"} 1`)
+		fmt.Fprint(w, "process_start_time_seconds 1\napiserver_audit_event_total 0\ndisabled_metrics_total 0\n")
 		if b.encrypted.Load() {
 			fmt.Fprintln(w, `apiserver_encryption_config_controller_automatic_reload_last_timestamp_seconds{apiserver_id_hash="a",status="success"} 1.7e+09`)
 		}
+	case path == admissionAPI:
+		fmt.Fprint(w, `{"versions": [{"groupVersion": "admissionregistration.k8s.io/v1", "version": "v1"}]}`)
+	case path == admissionAPI+"/v1":
+		fmt.Fprint(w, `{"resources": [{"name": "mutatingwebhookconfigurations"}, {"name": "validatingadmissionpolicies/status"}]}`)
+	case strings.Contains(path, "/events"):
+		w.WriteHeader(http.StatusUnsupportedMediaType)
+	case strings.HasSuffix(path, "/selfsubjectrulesreviews"):
+		fmt.Fprint(w, `{"status": {"incomplete": false}}`)
 	case strings.HasSuffix(path, "/subjectaccessreviews"):
 		fmt.Fprint(w, `{"status": {"allowed": true}}`)
 	case r.URL.Query().Has("watch"):
@@ -72,7 +85,7 @@ func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 
 func (r *rig) clearingIn(book *rulebook, auditPolicy string) func(namespace string) bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
-		Settings:   clearance.Settings{Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
+		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
 		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
 	return func(namespace string) bool {

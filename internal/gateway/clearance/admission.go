@@ -46,6 +46,15 @@ type hook struct {
 	namespaces labels.Selector
 }
 
+// hookResources are those of the group admissionregistration.k8s.io that the gateway follows.
+var hookResources = []string{
+	"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
+	"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
+}
+
+// optional reports whether apiservers may have a resource turned off.
+func optional(resource string) bool { return strings.HasSuffix(resource, "/mutatingadmissionpolicies") }
+
 func followAdmission(ctx context.Context, o Options) *admission {
 	a := &admission{
 		namespaces: mirror[labels.Set]{source: followSource(ctx, o, "/api/v1/namespaces"), digest: func(o *object) (labels.Set, bool) {
@@ -55,11 +64,8 @@ func followAdmission(ctx context.Context, o Options) *admission {
 	}
 	go a.namespaces.run(ctx, o.APIServers)
 	go a.quotas.run(ctx, o.APIServers)
-	for _, resource := range []string{
-		"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
-		"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
-	} {
-		m := &mirror[[]hook]{source: followSource(ctx, o, "/apis/admissionregistration.k8s.io/"+resource), optional: strings.HasSuffix(resource, "/mutatingadmissionpolicies"), digest: hooksOf}
+	for _, resource := range hookResources {
+		m := &mirror[[]hook]{source: followSource(ctx, o, "/apis/admissionregistration.k8s.io/"+resource), optional: optional(resource), digest: hooksOf}
 		a.hooks = append(a.hooks, m)
 		go m.run(ctx, o.APIServers)
 	}

@@ -96,10 +96,12 @@ func (p *auditPolicy) takeWanted() (scopes []scope) {
 }
 
 // fault says why the policy may log an op that the gateway's copy does not.
-func (p *auditPolicy) fault(op Op, files *rules) error {
+func (p *auditPolicy) fault(op Op, files *rules, unaudited bool) error {
 	switch {
 	case p == nil:
 		return errUnasked
+	case p.exists && !unaudited:
+		return errAudits
 	case !p.exists || files.auditsAsARule(op):
 		return nil
 	case files.audit == nil:

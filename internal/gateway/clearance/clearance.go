@@ -5,6 +5,7 @@
 // evidence that expires, so whatever is unknown, unreadable or late clears nothing:
 //
 //	inspector.go   asks each apiserver for its version and for what nodes may do, and has its storage probed
+//	questions.go   asks it whether it has an authorization webhook, and which kinds of rules it serves
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	audit.go       keeps which writes its audit policy is known to leave out
@@ -63,6 +64,8 @@ type Settings struct {
 	Files     Files
 	// NodeAuthorizerFirst is the operator's word that no authorizer comes before the one named Node.
 	NodeAuthorizerFirst bool
+	// Unaudited is the operator's word that these writes need no audit. Without it, any audit policy at an apiserver has them forwarded.
+	Unaudited bool
 }
 
 // Options configures a Clearance.
@@ -197,7 +200,7 @@ func (c *Clearance) sum(op Op, files *rules) evidence {
 		if objects(e.err) {
 			return weakest(files.evidence(op), e)
 		}
-		if i.server.Ready() && i.policy.Load().fault(op, files) != nil {
+		if i.server.Ready() && i.policy.Load().fault(op, files, i.options.Unaudited) != nil {
 			all = append(all, e)
 		}
 		if n == 0 || e.at.After(best.at) {

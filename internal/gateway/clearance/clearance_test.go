@@ -33,7 +33,8 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 	decider := func(kind string) string {
 		return `apiserver_authorization_decisions_total{decision="allowed",name="a",type="` + kind + `"} 1` + "\n"
 	}
-	usual, webhook := plugin("NodeRestriction")+decider("Node"), `apiserver_authorization_match_condition_exclusions_total{name="a",type="Webhook"} 1`
+	const constant = "process_start_time_seconds 1\napiserver_audit_event_total 0\ndisabled_metrics_total 0\n"
+	usual, webhook := constant+plugin("NodeRestriction")+decider("Node"), `apiserver_authorization_match_condition_exclusions_total{name="a",type="Webhook"} 1`
 	for _, c := range []struct {
 		metrics         string
 		nodeFirst, want bool
@@ -43,9 +44,9 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 		{usual + `apiserver_manifest_admission_config_controller_last_config_info{plugin="ValidatingAdmissionPolicy"} 1`, true, false},
 		{usual + webhook, false, false},
 		{usual + webhook, true, true},
-		{plugin("NodeRestriction") + decider("RBAC") + webhook, true, false},
-		{plugin("NodeRestriction"), false, false},
-		{decider("Node"), false, false},
+		{constant + plugin("NodeRestriction") + decider("RBAC") + webhook, true, false},
+		{constant + plugin("NodeRestriction"), false, false},
+		{constant + decider("Node"), false, false},
 	} {
 		if err := pluginsIn(strings.NewReader(c.metrics)).check(UpdateLease, c.nodeFirst); (err == nil) != c.want {
 			t.Errorf("%+v: %v", c, err)

@@ -59,7 +59,7 @@ func (i *inspector) evidence(op Op, files *rules) evidence {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	e, lasting := weakest(i.permitted[op], i.plugins[op]), []evidence{i.probed[op], i.ordered[op]}
-	if err := i.policy.Load().fault(op, files); err != nil {
+	if err := i.policy.Load().fault(op, files, i.options.Unaudited); err != nil {
 		lasting = append(lasting, evidence{err: err})
 	}
 	for _, other := range lasting {
@@ -95,12 +95,16 @@ func (i *inspector) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	err = i.introduce(ctx)
+	if err != nil {
+		return err
+	}
 	first := i.learnPlugins(ctx) // before the probes, so that no later change of settings is missed
 	if first.err != nil {
 		return first.err
 	}
 	if p := i.policy.Load(); p == nil || p.loaded != first.loaded {
-		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.hasPolicy(), wanted: make(chan scope, mostWanted)})
+		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.auditing, wanted: make(chan scope, mostWanted)})
 	}
 	probes.Go(func() { end(i.keepReadingPlugins(ctx, first)) })
 	probes.Go(func() { i.keepCounting(ctx, first) })
@@ -111,6 +115,19 @@ func (i *inspector) follow(ctx context.Context) error {
 		err = i.ask(ctx)
 	}
 	return cmp.Or(context.Cause(ctx), err)
+}
+
+// introduce checks the apiserver's kinds of rules. It then feigns each op, so that a policy which logs those is sure to show in the metrics.
+func (i *inspector) introduce(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	err := checkAdmissionAPI(ctx, i.server)
+	for _, op := range i.ops {
+		if err == nil {
+			err = i.feign(ctx, 1, scope{op: op})
+		}
+	}
+	return err
 }
 
 func (i *inspector) ask(ctx context.Context) error {
@@ -228,5 +245,11 @@ func (i *inspector) readPlugins(ctx context.Context) plugins {
 		return plugins{err: err}
 	}
 	defer metrics.Close()
-	return pluginsIn(metrics)
+	found := pluginsIn(metrics)
+	webhook, err := hasWebhook(ctx, i.server)
+	if webhook {
+		found.authorizers = append(found.authorizers, "Webhook")
+	}
+	found.err = cmp.Or(found.err, err)
+	return found
 }

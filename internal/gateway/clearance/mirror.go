@@ -182,10 +182,15 @@ func (m *mirror[V]) list(ctx context.Context, server *upstream.Server, query str
 		Metadata metav1.ListMeta
 		Items    []object
 	}
-	if err = json.NewDecoder(body).Decode(&list); err == nil {
-		m.replace(list.Items, list.Metadata.ResourceVersion)
+	err = json.NewDecoder(body).Decode(&list)
+	if err != nil {
+		return err
 	}
-	return err
+	if list.Metadata.ResourceVersion == "" {
+		return fmt.Errorf("%s: the answer is not a list", m.path)
+	}
+	m.replace(list.Items, list.Metadata.ResourceVersion)
+	return nil
 }
 
 func (m *mirror[V]) replace(all []object, version string) {

@@ -2,8 +2,7 @@ package clearance
 
 import (
 	"bufio"
-	"cmp"
-	"errors"
+	"bytes"
 	"fmt"
 	"io"
 	"regexp"
@@ -31,17 +30,29 @@ var (
 	loadSeries = regexp.MustCompile(`^(process_start_time_seconds |apiserver_(encryption|authorization)_config_controller_automatic_reload_last_timestamp_seconds\{.*\bstatus="success")`)
 )
 
+// Every apiserver has these series from its start. The others appear only once there is something to count, so their absence means nothing without these.
+const (
+	startSeries    = "process_start_time_seconds"
+	auditedSeries  = "apiserver_audit_event_total"
+	disabledSeries = "disabled_metrics_total"
+)
+
+var constantSeries = []string{startSeries, auditedSeries, disabledSeries}
+
 // plugins are what an apiserver has passed requests through.
 type plugins struct {
 	admission, authorizers []string
 	manifests              bool
-	loaded                 string // tells one loading of its settings from another
+	loaded                 string            // tells one loading of its settings from another
+	constant               map[string]string // the values of the constantSeries
+	auditing               bool              // it has a series that only an audit policy gives
 	tally
 	err error
 }
 
 // pluginsIn reads an apiserver's metrics, which are the only place where it names them.
 func pluginsIn(metrics io.Reader) (p plugins) {
+	p.constant = map[string]string{}
 	lines := bufio.NewScanner(metrics)
 	for lines.Scan() {
 		line := lines.Bytes()
@@ -58,14 +69,30 @@ func pluginsIn(metrics io.Reader) (p plugins) {
 			p.loaded += string(line)
 		}
 		p.add(line)
+		name, value, _ := bytes.Cut(line, []byte(" "))
+		if slices.Contains(constantSeries, string(name)) {
+			p.constant[string(name)] = string(value)
+		}
+		p.auditing = p.auditing || bytes.HasPrefix(name, []byte("apiserver_audit_")) && string(value) != "0"
 	}
 	p.err = lines.Err()
+	for _, name := range constantSeries {
+		if p.err == nil && p.constant[name] == "" {
+			p.err = fmt.Errorf("%w, since its metrics lack %s", errNoEvidence, name)
+		}
+	}
 	return p
 }
 
 func (p plugins) check(op Op, nodeAuthorizerFirst bool) error {
-	if p.err != nil || len(p.admission) == 0 || len(p.authorizers) == 0 {
-		return cmp.Or(p.err, errors.New("its metrics do not name its authorizers and admission plugins"))
+	if p.err != nil {
+		return p.err
+	}
+	if p.constant[disabledSeries] != "0" {
+		return ObjectionError("its --disabled-metrics may hide what the gateway must know")
+	}
+	if len(p.admission) == 0 || len(p.authorizers) == 0 {
+		return fmt.Errorf("%w, since its metrics do not name its authorizers and admission plugins", errNoEvidence)
 	}
 	if p.manifests {
 		return ObjectionError("it reads webhooks or admission policies from files, which the gateway cannot see")

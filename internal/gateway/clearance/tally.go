@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"path"
 	"regexp"
@@ -28,10 +29,13 @@ const (
 	recountAfter               = 10 * time.Second // and twice as long each time
 	longestRecountAfter        = 10 * time.Minute
 
+	errAudits    = ObjectionError("it has an audit policy, and direct writes are never logged: if the nodes' Events and Leases need no audit, give the gateway --direct-unaudited")
 	errHasPolicy = ObjectionError("it has an audit policy: give the gateway a copy, in --audit-policy-file")
 	errMayLog    = ObjectionError("it seems to log these writes, unlike the gateway's --audit-policy-file: copy the policy that it runs with")
 	errMayAsk    = ObjectionError("it seems to ask a webhook before its Node authorizer, unlike the gateway's --authorization-mode")
 )
+
+var errUncounted = fmt.Errorf("%w, since its metrics do not count what its audit policy leaves out", errNoEvidence)
 
 var errTooBusy = errors.New("it serves too many other requests for a test of its audit policy or authorizers, which the gateway will repeat")
 
@@ -80,15 +84,13 @@ func (i *inspector) keepCounting(ctx context.Context, first plugins) {
 				break
 			}
 			settle(&i.ordered[op], func() error { return i.checkOrder(ctx, op, first) })
-			if files := i.files.Load(); first.hasPolicy() && files.audit != nil && !files.auditsAsARule(op) {
+			if files := i.files.Load(); first.auditing && i.options.Unaudited && files.audit != nil && !files.auditsAsARule(op) {
 				i.testPolicy(ctx, scope{op: op})
 			}
 		}
 		i.testWanted(ctx)
 	}
 }
-
-func (t tally) hasPolicy() bool { return t.logged+t.unlogged > 0 }
 
 func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
 	if !i.options.NodeAuthorizerFirst || !op.OfKubelets() || !slices.Contains(p.authorizers, "Webhook") {
@@ -163,6 +165,9 @@ func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int
 	after := i.readPlugins(ctx)
 	if after.loaded != before.loaded {
 		return 0, cmp.Or(after.err, errReloaded)
+	}
+	if after.err == nil && after.logged+after.unlogged-before.logged-before.unlogged < float64(n*len(scopes)) {
+		return 0, errUncounted
 	}
 	return int(after.logged - before.logged), after.err
 }
