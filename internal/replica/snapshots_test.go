@@ -17,6 +17,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // The values are rewritten, and compacted within seconds, until the leader has saved a snapshot without their history.
@@ -89,7 +90,7 @@ func savedLean(dir string) bool {
 		return false
 	}
 	snapshot, _ := os.ReadFile(names[len(names)-1])
-	return bytes.Contains(snapshot, []byte("keyspace state\n\x05\x01"))
+	return bytes.Contains(snapshot, append([]byte("keyspace state\n"), byte(version.Oldest.Format()), 1))
 }
 
 // A start checks the snapshot only as it loads it.

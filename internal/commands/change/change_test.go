@@ -46,10 +46,8 @@ func TestCheckSpare(t *testing.T) {
 		"leader follower follower down down":       false,
 		"leader follower follower joining joining": true,
 		"leader follower down learner learner":     false,
-		"leader":                                   true,
-		"leader learner learner":                   true,
 	} {
-		if err := checkSpare(shardOf(roles), "1"); (err == nil) != safe {
+		if err := shardOf(roles).CheckSpare("1"); (err == nil) != safe {
 			t.Errorf("%s: %v", roles, err)
 		}
 	}

@@ -5,17 +5,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/host/build"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
-func TestAReplicaWithoutASupervisorIsAskedForItsBuildAndCallers(t *testing.T) {
+func TestAReplicaWithoutASupervisorIsAskedForItsCallers(t *testing.T) {
 	t.Parallel()
 	cluster, err := topology.Parse([]byte("{id: test, shards: [default]}"))
 	if err != nil {
@@ -23,7 +20,6 @@ func TestAReplicaWithoutASupervisorIsAskedForItsBuildAndCallers(t *testing.T) {
 	}
 	id := cluster.Default().Replicas[0].ID
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(build.Header, "keyspace old go linux/amd64 protocol 9")
 		fmt.Fprintf(w, `{"id": %q, "served": {"lost": ["edge"]}}`, id)
 	}))
 	defer server.Close()
@@ -37,9 +33,6 @@ func TestAReplicaWithoutASupervisorIsAskedForItsBuildAndCallers(t *testing.T) {
 	}
 	defer s.client.Close()
 
-	if old := s.olderThan(t.Context(), version.ShutOuts); !slices.Equal(old, []string{id}) {
-		t.Errorf("the older builds are %v", old)
-	}
 	if err := s.awaitHangUps(t.Context()); err == nil || !strings.Contains(err.Error(), "lost on edge") {
 		t.Errorf("a caller that the file lacks gave %v", err)
 	}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/replica/wal"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // ErrSuperseded is returned by Write once the shard has begun another
@@ -29,7 +28,6 @@ type Log interface {
 	FillBySnapshot(*raftpb.SnapshotMetadata) error
 	DropAfterGap() error
 	Standing() wal.Standing
-	Required() version.Number
 	MarkProven() error
 	MarkLost() error
 	SetMileages(string) error

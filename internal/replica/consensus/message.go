@@ -39,7 +39,7 @@ type Message struct {
 	Lateness              int           // see Node.Late
 	Distance              time.Duration // its round trip to a quorum, or 0 if that is not known
 	Unreached             Set           // replicas that its routers cannot reach
-	Mileages              Mileages      // none before version.Mileages
+	Mileages              Mileages
 
 	Raft     *raftpb.Message
 	Report   *Report

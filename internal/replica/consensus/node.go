@@ -123,7 +123,7 @@ func assemble(c Config) *Node {
 	n := &Node{view: v, storage: &storage{Log: c.Log, applied: &v.applied}, out: c.Outputs, dozes: c.Dozes}
 	n.messageBytes, n.leapBytes = min(maxMessageBytes, c.InflightBytes/4), c.LeapBytes
 	n.keeper = keeper{view: v, kept: map[uint64]keptToken{}, clock: c.Clock}
-	n.odometer = odometer{view: v, node: n, required: n.storage.Required}
+	n.odometer = odometer{view: v, node: n}
 	n.recovery = recovery{view: v, node: n, keeper: &n.keeper, odometer: &n.odometer, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
 	n.sealing = sealing{view: v, node: n, keeper: &n.keeper, recovery: &n.recovery}
 	n.election = election{view: v, node: n, mayStand: n.recovery.mayLead}

@@ -66,7 +66,7 @@ func Found(fs disk.FS, path string, id Identity, voters []uint64, writeState fun
 	if err != nil {
 		return err
 	}
-	return dir.createLog(m, m.leastFormat(), nil)
+	return dir.createLog(m, formatVersion, nil)
 }
 
 // Refound is Found for an open log that holds nothing, in the given history. It keeps what Require has asked for. This Log must then be closed.
@@ -84,7 +84,7 @@ func (l *Log) Refound(h History, voters []uint64, writeState func(io.Writer) err
 		return err
 	}
 	m.lineage.History, m.firstWrite = h, l.tail.nextWrite
-	return l.replaceIn(max(m.leastFormat(), l.format.Load()), m, nil, false)
+	return l.replaceIn(max(formatVersion, l.format.Load()), m, nil, false)
 }
 
 // writeFirstSnapshot returns the manifest of a log that holds only that snapshot.
@@ -274,7 +274,7 @@ func (l *Log) startAfresh(h History) error {
 
 // replace voids all writes with one that comes after m.firstWrite. Its segment takes the highest number, so that the switch is atomic.
 func (l *Log) replace(m manifest, entries []*raftpb.Entry, proven bool) error {
-	return l.replaceIn(m.leastFormat(), m, entries, proven)
+	return l.replaceIn(formatVersion, m, entries, proven)
 }
 
 func (l *Log) replaceIn(format uint64, m manifest, entries []*raftpb.Entry, proven bool) error {

@@ -23,11 +23,3 @@ func (l *Log) Require(n version.Number) error {
 	}
 	return err
 }
-
-// leastFormat is the oldest in which this build may write a manifest with entries.
-func (m *manifest) leastFormat() uint64 {
-	if m.mileages != "" {
-		return max(formatVersion, version.Mileages.Format())
-	}
-	return formatVersion
-}

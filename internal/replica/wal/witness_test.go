@@ -49,7 +49,7 @@ func TestMileagesShutOutOlderBuildsAndEndWithTheirHistory(t *testing.T) {
 	must(t, m.open(t).SetMileages("far"))
 	m.reboot()
 	l := m.open(t)
-	if l.Standing().Mileages != "far" || l.Required() < version.Mileages {
+	if l.Standing().Mileages != "far" || l.Required() < version.Oldest {
 		t.Errorf("the log requires version %d, and has %+v", l.Required(), l.Standing())
 	}
 	if must(t, l.SetLineage(Lineage{History: History{Epoch: 1}})); m.open(t).Standing().Mileages != "" {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -50,7 +51,7 @@ func TestAFailoverDoesNotWaitForWhatAFollowerMissed(t *testing.T) {
 
 func TestASecondFailoverDoesNotWaitForAGapToFill(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
-		w.finalize()
+		w.runFor(500 * time.Millisecond)
 		if err := failOverTwice(w); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -92,7 +93,7 @@ func TestTailsAmongAllFaults(t *testing.T) {
 			w.inflightBytes = pick(w, uint64(0), 4<<10)
 			w.start(size, size)
 			w.awaitRecovery()
-			w.finalize()
+			w.runFor(500 * time.Millisecond)
 			openGaps(w)
 			w.runFor(2 * time.Second)
 			leader := w.leader()
@@ -118,12 +119,11 @@ func TestTailsAmongAllFaults(t *testing.T) {
 }
 
 // missAMove has a follower of three miss most of a move and some writes. It returns as another dies, and nothing that it missed arrives.
-func missAMove(w *world, finalized bool) (away *machine) {
+func missAMove(w *world) (away *machine) {
 	w.addMachines(4)
 	w.start(3, 3)
-	if w.awaitRecovery(); finalized {
-		w.finalize()
-	}
+	w.awaitRecovery()
+	w.runFor(500 * time.Millisecond)
 	away, newcomer := w.machines[2], w.machines[3]
 	away.diskStalled++
 	w.moveFirstSeatTo(newcomer)
@@ -136,7 +136,11 @@ func missAMove(w *world, finalized bool) (away *machine) {
 	w.fillsTake = time.Hour
 	leader := w.leader()
 	for _, m := range w.machines {
-		m.loses = func(m consensus.Message) bool { return m.Raft.GetType() == raftpb.MsgApp && m.Raft.GetIndex() < missed }
+		m.loses = func(m consensus.Message) bool {
+			// An append that begins past the follower's log gives it nothing, and its refusal tells a new leader how far behind it is.
+			refused := away.process != nil && m.Raft.GetIndex() > away.process.node.Status().Last.Index
+			return m.Raft.GetType() == raftpb.MsgApp && m.Raft.GetIndex() < missed && !refused
+		}
 	}
 	voters := leader.process.node.Status().Voters
 	w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return m != leader && m != away && slices.Contains(voters, m.member) })].kill()
@@ -145,15 +149,21 @@ func missAMove(w *world, finalized bool) (away *machine) {
 }
 
 func TestAFailoverAfterAMissedMove(t *testing.T) {
-	w := newWorld(1, nil)
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { failOverAfterAMissedMove(t, newWorld(seed, nil)) })
+	}
+}
+
+func failOverAfterAMissedMove(t *testing.T, w *world) {
 	defer w.stop()
-	away := missAMove(w, true)
+	away := missAMove(w)
+	leaptTo := w.leader().process.node.Status().Roster // the move goes on once there is a quorum
 	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
 		t.Fatal("no write succeeds")
 	}
 	away.kill()
 	away.startAfter(0)
-	if w.runFor(100 * time.Millisecond); away.process.node.Status().Roster != w.leader().process.node.Status().Roster {
+	if w.runFor(100 * time.Millisecond); away.process.node.Status().Roster < leaptTo {
 		t.Error("a restart has made the follower forget the members")
 	}
 	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
@@ -176,7 +186,7 @@ func TestLeapsOverChangesAmongAllFaults(t *testing.T) {
 			w.addMachines(size + 2)
 			w.start(size, size)
 			w.awaitRecovery()
-			w.finalize()
+			w.runFor(500 * time.Millisecond)
 			away := w.machines[int(w.leader().id)%size]
 			away.diskStalled++
 			w.wanted[(int(away.id)+w.rand.IntN(size-1))%size] = w.spare().place()

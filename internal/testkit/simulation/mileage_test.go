@@ -13,7 +13,6 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
-	clusterversion "example.com/keyspace.git/internal/wire/version"
 )
 
 // An image is a disk with a witness that vouches for it: a machine's snapshot with its memory, or a directory that lies idle while another runs.
@@ -28,13 +27,6 @@ func (m *machine) returnTo(i image) {
 	m.kill()
 	m.mount(i.disk.Clone())
 	m.witness, m.amnesiac, m.misled = &i.witness, true, true
-}
-
-func (w *world) finalize() {
-	for _, m := range w.inUse() {
-		must(m.process.log.Require(clusterversion.Mileages))
-	}
-	w.runFor(500 * time.Millisecond)
 }
 
 // A bare quorum takes writes and dies. One of it comes back with an old log, and meets the replicas that missed those writes.
@@ -57,7 +49,7 @@ func TestAPeerThatMissedTheWritesStillKnowsAnOldLog(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachShard(t, func(w *world, seed uint64) {
-				w.finalize()
+				w.runFor(500 * time.Millisecond)
 				absent, writers := w.machines[:w.minority()], w.machines[w.minority():]
 				m := writers[int(seed/2)%len(writers)]
 				old := age(m)
@@ -92,7 +84,7 @@ func TestAnOldLogWaitsForThePeerThatKnowsBetter(t *testing.T) {
 		w := newWorld(seed, nil)
 		w.start(3, 3)
 		w.awaitRecovery()
-		w.finalize()
+		w.runFor(500 * time.Millisecond)
 		m, away, knowing := w.machines[0], w.machines[1], w.machines[2]
 		away.kill()
 		w.require(failoverLimit, "no write succeeds with a minority down", w.writesSince(w.now))
@@ -116,7 +108,7 @@ func TestAnOldLogWaitsForThePeerThatKnowsBetter(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(t *testing.T) {
+func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(_ *testing.T) {
 	for seed := range uint64(6) {
 		w := newWorld(seed, nil)
 		w.start(3, 3)
@@ -143,7 +135,7 @@ func TestAFollowerThatIsBehindItsAcknowledgementsCatchesUp(t *testing.T) {
 // A leader that is resumed from a snapshot of its memory goes on in its term, with its mileage as it was.
 func TestAFollowerTakesNoEntryFromALeadersPast(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
-		w.finalize()
+		w.runFor(500 * time.Millisecond)
 		leader := w.leader()
 		var past consensus.Message
 		leader.loses = func(m consensus.Message) bool { past, leader.loses = m, nil; return false }
@@ -191,7 +183,7 @@ func TestImagesAmongAllFaults(t *testing.T) {
 			size := pick(w, 3, 5)
 			w.start(size, size)
 			w.awaitRecovery()
-			w.finalize()
+			w.runFor(500 * time.Millisecond)
 			images := slices.Repeat([]faultKind{{"image", (*plan).putAnImageBack}}, len(faultKinds)/2)
 			(&plan{world: w, kinds: slices.Concat(faultKinds, images), gap: time.Second, span: time.Second}).strike()
 			w.runFor(6 * time.Second)

@@ -153,8 +153,12 @@ func (p *process) planProposal() {
 	b := p.proposer.Take(p.node, p.monotonic())
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
 	entry = p.noter.Note(p.store, entry, b.Leases())
-	if stats := p.store.Stats(); stats.Version < clusterversion.Newest && stats.Revision > finalizeAfter {
-		entry = clusterversion.Newest.Stamp(entry)
+	stats, wanted := p.store.Stats(), clusterversion.Oldest
+	if stats.Revision > finalizeAfter {
+		wanted = clusterversion.Newest
+	}
+	if stats.Version < wanted {
+		entry = wanted.Stamp(entry)
 	}
 	if progress := p.store.Progress(); progress != nil {
 		entry = progress.Wrap(entry, p.node.Status().Epoch, b.Slots(), b.Permit())
