@@ -40,7 +40,9 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The shard {{ $labels.shard }} has no leader that commits"
-          description: Run `keyspace status`. After a power cut that left a machine dead, `keyspace vouch` restarts every shard, if no disk was put back from a copy.
+          description: >-
+            Run `keyspace status`. If replicas wait for a machine that stays off, and no disk was put back from a copy,
+            `keyspace vouch --silent-machines-are-off --accept-data-loss` restarts every shard. If either is untrue, it can lose acknowledged writes.
           runbook: docs/monitoring.md#keyspaceshardnotcommitting
 
       - alert: KeyspaceProcessDown

@@ -24,23 +24,6 @@ func moveLeaderCommand() *cobra.Command {
 	})
 }
 
-func vouchCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "vouch [MACHINE]",
-		Short: "Let replicas vote after a power cut, on your word that their disks are not older copies",
-		Args:  cobra.MaximumNArgs(1),
-	}
-	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
-		var machine *topology.Machine
-		if len(args) > 0 {
-			if machine = client.Cluster.Machine(args[0]); machine == nil {
-				return fmt.Errorf("the cluster has no machine named %q", args[0])
-			}
-		}
-		return repair.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
-	})
-}
-
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover (--shard NAME | --catalog)",

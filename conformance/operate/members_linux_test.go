@@ -301,7 +301,7 @@ func (f *fleet) runKeptCopy(file, copied string) {
 
 // vouch lets a machine serve its one shard alone after a reboot.
 func (f *fleet) vouch(name string) {
-	run(f.t, f.Cluster, "vouch", name, "--dir", filepath.Join(f.Dir, name))
+	run(f.t, f.Cluster, "vouch", name, "--accept-data-loss", "--dir", filepath.Join(f.Dir, name))
 	f.waitReadyOn(name, 1)
 }
 

@@ -53,7 +53,7 @@ func TestRebootsWithOneMachineDead(t *testing.T) {
 	})
 	refused(t, f.Cluster, `no machine named "z"`, "vouch", "z", "--config", f.ConfigFile)
 	for _, name := range []string{"a", "b"} {
-		if out := run(t, f.Cluster, "vouch", name, "--config", f.ConfigFile); strings.Count(out, "votes again") != shards {
+		if out := run(t, f.Cluster, "vouch", name, "--accept-data-loss", "--config", f.ConfigFile); strings.Count(out, "votes again") != shards {
 			t.Fatal(out)
 		}
 	}
@@ -89,7 +89,7 @@ func TestAPowerCutWithOneMachineDead(t *testing.T) {
 	_, err := client.Get(ctx, "key")
 	knownbug.Shows(t, "with one machine of three dead, a power cut of a second stops the shard", err)
 
-	if out := f.change("vouch", "b"); !strings.Contains(out, "votes again") {
+	if out := f.change("vouch", "b", "--accept-data-loss"); !strings.Contains(out, "votes again") {
 		t.Fatal(out)
 	}
 	f.waitUntil("the shard to commit", func() bool { return harness.Shard(f.statusOn("b"), "default").Committing })

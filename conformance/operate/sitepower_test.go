@@ -66,16 +66,17 @@ func TestOneCommandVouchesForAWholeSite(t *testing.T) {
 	f.start("b")
 	f.waitUntil("status to name the command", func() bool {
 		table := run(t, f.Cluster, "status", "--config", f.ConfigFile)
-		return strings.Count(table, "which may hold writes") == 4 && strings.Contains(table, "`keyspace vouch`")
+		return strings.Count(table, "which may hold writes") == 4 && strings.Contains(table, "keyspace vouch ")
 	})
+	refused(t, f.Cluster, "can silently lose acknowledged writes", "vouch", "--silent-machines-are-off", "--config", f.ConfigFile)
 	time.Sleep(7 * time.Second) // in which a supervisor would have vouched, had it been allowed to
-	if out := f.change("vouch"); strings.Count(out, "votes again") != 4 {
+	if out := f.change("vouch", "--accept-data-loss"); strings.Count(out, "votes again") != 4 {
 		t.Fatal("not every waiting replica was vouched for")
 	}
 	expect(t, f.leaseClient(), savedLease, "saved")
 	f.stop("b")
 	f.stop("a")
-	refused(t, f.Cluster, "leader", "vouch", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "leader", "vouch", "--accept-data-loss", "--config", f.ConfigFile)
 }
 
 func TestASiteWhoseDisksAreNeverRolledBackNeedsNoCommand(t *testing.T) {

@@ -40,7 +40,7 @@ func TestAPeerOverrulesTheWordForALogThatWasLeftIdle(t *testing.T) {
 		return strings.Contains(read(t, filepath.Join(f.Dir, "a", "logs", "default-1.log")), "has run from another since") ||
 			harness.Shard(f.statusOn("a"), "default").Committing
 	})
-	refused(t, f.Cluster, "known to have lost data", "vouch", "a", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "known to have lost data", "vouch", "a", "--silent-machines-are-off", "--accept-data-loss", "--config", f.ConfigFile)
 	f.start("b")
 	f.waitReady()
 	expect(t, client, "key", "new")
@@ -77,7 +77,10 @@ func TestAFounderThatGoesBackFoundsNoSecondCatalog(t *testing.T) {
 	}
 	f.stopEach([]string{"c", "b", "a"})
 	rebootAsEarlier("a", "b")
-	f.waitUntil("vouch to be taken", func() bool { _, err := f.Run("vouch", "--config", f.ConfigFile); return err == nil })
+	f.waitUntil("vouch to be taken", func() bool {
+		_, err := f.Run("vouch", "--accept-data-loss", "--config", f.ConfigFile)
+		return err == nil
+	})
 	f.waitUntil("b to have the catalog", func() bool { return f.viewOn("b").State.Revision > 0 })
 
 	f.stopEach([]string{"b", "a"})
@@ -100,7 +103,7 @@ func TestAnOldCopyOfTheOnlyVoterTakesNoCommands(t *testing.T) {
 	f.stop("a")
 	saved := copyOf(t, home)
 	f.reboot("a")
-	f.change("vouch")
+	f.change("vouch", "--accept-data-loss")
 	f.waitReady()
 	f.add("b", "c")
 	f.edit("replicas: 1", "replicas: 3")

@@ -32,7 +32,7 @@ func (l *Local) barred(m topology.Process) string {
 	case founding && (!isReplica(m) && l.Source != fromEarlier || l.Source == fromInit && l.isAlone(m.ID)):
 		return cmp.Or(l.outside, "the catalog is being founded, which needs most of the machines with replicas")
 	case isReplica(m) && slices.Contains(l.unproven, m.ID):
-		return "its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + m.Machine.Name + "`"
+		return "its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + m.Machine.Name + " --accept-data-loss`"
 	case isReplica(m) && slices.Contains(l.taken.Renumbered, m.Machine.Name):
 		return "it has a new address, which a peer's machine has yet to learn: bring that back, or start a machine with an empty directory under its name"
 	case isReplica(m):

@@ -17,6 +17,7 @@ const (
 
 // keepVouching does what `keyspace vouch` would, for the machine's own replicas, while the cluster file says that
 // disks are never rolled back. A replica still refuses if it has lost data, or its shard has a leader to prove it.
+// It does not wait for its seal to lapse, since that wait guards only against a copy of its disk.
 func (l *Local) keepVouching(ctx context.Context) {
 	waited := map[string]int{} // looks in a row that found a replica recovering
 	for pause.For(ctx, vouchLook) {
@@ -41,7 +42,7 @@ func (l *Local) vouchForWaiting(ctx context.Context, now *site, waited map[strin
 				return
 			}
 			if waited[r.ID] >= vouchAfter {
-				_ = l.client.Post(ctx, r.AdminAddress, "/vouch", nil, nil) // it logs a success, and its status says what else it waits for
+				_ = l.client.Post(ctx, r.AdminAddress, "/vouch?despite-seal=true", nil, nil) // it logs a success, and its status says what else it waits for
 			}
 			mu.Lock()
 			defer mu.Unlock()

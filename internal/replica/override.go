@@ -47,8 +47,12 @@ func (p *process) addOverrideRoutes() {
 		c.drive(func(n *consensus.Node) { n.FoundByMajority(int(foundByMajorityFor / tickEvery)) })
 		return nil
 	}))
-	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, _ *http.Request) (err error) {
-		c.drive(func(n *consensus.Node) { err = n.Vouch() })
+	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, r *http.Request) (err error) {
+		vouch := (*consensus.Node).Vouch
+		if r.FormValue("despite-seal") == "true" {
+			vouch = (*consensus.Node).VouchDespiteSeal
+		}
+		c.drive(func(n *consensus.Node) { err = vouch(n) })
 		return err
 	}))
 }

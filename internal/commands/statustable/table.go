@@ -151,7 +151,7 @@ func writeProblems(w io.Writer, problems []adminapi.ProcessStatus, all bool) {
 	}
 }
 
-// writeAdvice gives each problem of a shard once, and names the override for the first that lacks a majority while a replica waits to recover.
+// writeAdvice gives each problem of a shard once.
 func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 	troubled := map[string][]string{}
 	for _, shard := range s.Shards {
@@ -161,13 +161,6 @@ func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 	}
 	for _, problem := range slices.Sorted(maps.Keys(troubled)) {
 		fmt.Fprintf(w, "\n%s: %s.\n", adminapi.Abridge(troubled[problem], all), printable(problem))
-	}
-	for _, shard := range s.Shards {
-		if !shard.Committing && shard.AwaitsProof() {
-			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If the others only lost power, and no disk was put back from a copy, `keyspace vouch` lets them all vote.\n"+
-				"If data is gone for good, `keyspace recover --shard %[1]s` goes on without it, and may lose acknowledged writes.\n", shard.Name)
-			return
-		}
 	}
 }
 

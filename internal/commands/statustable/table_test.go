@@ -66,7 +66,7 @@ func TestOverridesAreAdvisedOnlyForAGroupThatLacksAMajority(t *testing.T) {
 		"its ordering group stuck": {adminapi.ShardStatus{Stripes: 1, Order: stuck, Replicas: group(new(0), follower, follower, follower)}, true},
 	} {
 		var table strings.Builder
-		err := Write(&table, adminapi.Status{Shards: []adminapi.ShardStatus{c.shard}}, false)
+		err := WriteRemedy(&table, adminapi.Status{Shards: []adminapi.ShardStatus{c.shard}}, "")
 		if text := table.String(); err != nil || strings.Contains(text, "keyspace recover") != c.advised || strings.Contains(text, "keyspace vouch") != c.advised {
 			t.Errorf("%s: got %v:\n%s", name, err, text)
 		}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,7 +20,8 @@ import (
 //   - If it rejoins by the seal, the witness or all replicas' reports, a keeper has answered that start,
 //     and tells its token to no other.
 //   - If it rejoins by a welcome, a keeper has followed a newly elected leader, and dropped its tokens then.
-//   - If an operator vouches for it, a keeper has answered that start, or the tokens have expired.
+//   - If an operator vouches for it, a keeper has answered that start, or the tokens have expired. Or the operator
+//     knows that the keepers' machines are off, or that no copy is ever put back: see VouchDespiteSeal.
 //
 // A change of members could make a quorum with no keeper, so it drops them too.
 // journal/sealing-a-disk.md has the whole argument.
@@ -133,41 +133,4 @@ func (r *recovery) weighSeal(reports map[uint64]heardReport) {
 	} else if r.witnessed && r.voided {
 		r.prove("its witness vouches for it")
 	}
-}
-
-// Vouch is the operator's word that this disk is the one that the replica last used, and has lost nothing.
-func (n *Node) Vouch() error { return n.recovery.vouch() }
-
-func (r *recovery) vouch() error {
-	switch {
-	case r.stage == proven || r.marking:
-	case r.lost:
-		return errors.New("its log is known to have lost data")
-	case r.founding() || r.changing || r.retired:
-		return errors.New("it has not joined its shard")
-	case r.forced || r.leader != 0 || slices.ContainsFunc(r.members.others, func(id uint64) bool { return r.reports[id].Leads }):
-		return errors.New("it is rejoining by itself")
-	case slices.ContainsFunc(r.later(r.reports), func(id uint64) bool { return r.reports[id].Last.Index > FoundingIndex }):
-		return fmt.Errorf("the data of %s is from a later restore or recovery", r.names(r.later(r.reports)))
-	default:
-		if err := r.checkSealIsVoid(); err != nil {
-			return err
-		}
-		r.prove("an operator vouches for it")
-	}
-	return nil
-}
-
-// checkSealIsVoid returns an error while a copy of this disk could still be proven by its seal.
-// A refused connection does not show that a keeper has stopped, since a firewall can send the refusal.
-func (r *recovery) checkSealIsVoid() error {
-	seal := r.seal
-	if r.stage != silent || seal.Keepers == 0 || r.voided {
-		return nil
-	}
-	if left := tokensGoneAfter - r.keeper.clock().Sub(r.startedAt); left > 0 {
-		return fmt.Errorf("its seal is kept by %s, which may still run and would trust a copy of this disk: start that, even with an empty directory, or vouch again in %v",
-			r.names(r.keepersOf(seal)), left.Round(time.Second))
-	}
-	return nil
 }
