@@ -12,21 +12,23 @@ import (
 )
 
 func kubeFlagsCommand() *cobra.Command {
-	var unified bool
+	var o kubeflags.Options
 	var machine, gatewayCA string
 	cmd := &cobra.Command{
 		Use:   "kube-flags",
 		Short: "Print the flags that point kube-apiserver at the cluster, one to a line",
 		Args:  cobra.NoArgs,
 	}
-	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
+	cmd.Flags().BoolVar(&o.UnifiedOnly, "unified", false, "use the unified port alone, instead of a port for each shard")
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
+	cmd.Flags().BoolVar(&o.Force, "force", false, "name other machines' routers too, although renewals stall for 10 s when one of those loses power")
 	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine; by itself, print only those")
 	onFile(cmd, func(client *adminapi.Client, _ []string) error {
-		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
+		o.Machine = client.Cluster.Machine(machine)
+		if cmd.Flags().Changed("machine") && o.Machine == nil {
 			return fmt.Errorf("the cluster has no machine named %q", machine)
 		}
-		flags, notes, err := kubeflags.For(client.Cluster, unified, client.Cluster.Machine(machine))
+		flags, notes, err := kubeflags.For(client.Cluster, o)
 		if err != nil {
 			return err
 		}

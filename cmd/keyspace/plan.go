@@ -39,7 +39,11 @@ func planCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if text, err = topology.Plan(text); err != nil {
+			edits, err := askAboutDisks(cmd, text, isAttended())
+			if err != nil {
+				return err
+			}
+			if text, err = topology.Plan(text, edits...); err != nil {
 				return err
 			}
 			if err := replaceFile(args[0], text); err != nil {

@@ -32,32 +32,34 @@ var overridable = map[string]string{
 // The controller manager may then never catch up, and marks sound nodes as not ready. See journal/a-storm-of-registrations.md.
 const uncachedLeases = "--watch-cache-sizes=leases.coordination.k8s.io#0"
 
-// For returns kube-apiserver's flags, and notes for the operator. Unless
-// unifiedOnly, each resource that can have its shard's own port gets it. It
-// fails if the cluster lays keys out in a way that kube-apiserver cannot use.
-// Unless machine is nil, the flags are for an apiserver there, and name that machine's routers.
-func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flags, notes []string, err error) {
-	if apiservers := c.Apiservers(); machine == nil && len(apiservers) > 0 {
+// Options say which flags an apiserver gets.
+type Options struct {
+	Machine     *topology.Machine // where it runs, so that it gets that machine's routers; or nil for all routers
+	UnifiedOnly bool              // otherwise each resource that can have its shard's own port gets it
+	Force       bool              // even if it would stall when another machine vanishes
+}
+
+// For returns kube-apiserver's flags, and notes for the operator. It fails if the cluster lays keys out in a way that
+// kube-apiserver cannot use, or if the apiserver would depend on another machine's routers: see checkDistantRouters.
+func For(c *topology.Cluster, o Options) (flags, notes []string, err error) {
+	if apiservers := c.Apiservers(); o.Machine == nil && len(apiservers) > 0 {
 		return nil, nil, fmt.Errorf("each apiserver has routers of its own, so say whose flags to print, as with --machine %s", apiservers[0].Name)
-	}
-	if advice := c.LayoutAdvice(); advice != "" && machine == nil {
-		notes = append(notes, advice)
 	}
 	scheme := "http://"
 	if c.Machines[0].TLS != nil {
 		scheme = "https://"
 		notes = append(notes, "Also set --etcd-cafile, --etcd-certfile and --etcd-keyfile to the cluster's CA and a client certificate.")
 	}
-	var crossing []string
+	var distant []*topology.Shard
 	urls := func(s *topology.Shard, separator string) string {
-		endpoints, crosses := c.EndpointsNear(s, machine)
-		if crosses {
-			crossing = append(crossing, cmp.Or(s, &topology.Shard{Name: "the unified port"}).Name)
+		endpoints, crosses := c.EndpointsNear(s, o.Machine)
+		if crosses || o.Machine == nil && !isOneComputer(c) {
+			distant = append(distant, cmp.Or(s, &topology.Shard{Name: "the unified port"}))
 		}
 		return scheme + strings.Join(endpoints, separator+scheme)
 	}
 	rest := c.Owner([]byte(c.EtcdPrefix)) // nil, for the unified port, once a shard cannot be reached otherwise
-	if unifiedOnly || len(c.Endpoints(rest)) == 0 {
+	if o.UnifiedOnly || len(c.Endpoints(rest)) == 0 {
 		rest = nil
 	}
 	var overrides []string
@@ -69,7 +71,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 			keys, ofKubernetes := strings.CutPrefix(prefix, c.EtcdPrefix)
 			switch resource := overridable[keys]; {
 			case !ofKubernetes || s.Split == topology.Copying:
-			case unifiedOnly || resource == "" || len(c.Endpoints(s)) == 0:
+			case o.UnifiedOnly || resource == "" || len(c.Endpoints(s)) == 0:
 				rest = nil
 			default:
 				overrides = append(overrides, resource+"#"+urls(s, ";"))
@@ -81,9 +83,12 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 		slices.Sort(overrides)
 		flags = append(flags, "--etcd-servers-overrides="+strings.Join(overrides, ","))
 	}
-	if len(crossing) > 0 {
-		notes = append(notes, fmt.Sprintf("%s has fewer than two routers for %s, so some of that traffic goes through another machine. "+
-			"It stalls when that one loses power. Give %[1]s `apiserver: true`, and leave `routers`, `machines` and `port` out of the lanes.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
+	if len(distant) > 0 {
+		note, err := checkDistantRouters(c, o, distant)
+		if err != nil {
+			return nil, nil, err
+		}
+		notes = append(notes, note)
 	}
 	// The ports are right under this prefix alone, so it is given even if it is the default.
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix), uncachedLeases), notes, nil

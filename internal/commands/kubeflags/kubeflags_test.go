@@ -46,7 +46,7 @@ func TestFor(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			flags, notes, err := For(cluster, c.unifiedOnly, nil)
+			flags, notes, err := For(cluster, Options{UnifiedOnly: c.unifiedOnly})
 			if (err != nil) != (c.err != "") || err != nil && !strings.Contains(err.Error(), c.err) {
 				t.Fatalf("got error %v, want %q", err, c.err)
 			}
@@ -82,7 +82,7 @@ lanes:
 		t.Fatal(err)
 	}
 	for machine, leases := range map[string]string{"a": "a;b", "b": "b;c", "c": "c;a"} {
-		flags, notes, err := For(cluster, false, cluster.Machine(machine))
+		flags, notes, err := For(cluster, Options{Machine: cluster.Machine(machine), Force: true})
 		got := regexp.MustCompile(`http://|:\d+`).ReplaceAllString(strings.Join(flags[:2], " "), "")
 		want := "--etcd-servers=s1,s2 --etcd-servers-overrides=/events#" + machine + ";" + machine + ",coordination.k8s.io/leases#" + leases
 		if err != nil || got != want || len(notes) != 1 || !strings.Contains(notes[0], "for leases, default,") {
@@ -105,7 +105,7 @@ func TestAMarkedMachineLeavesItsEarlierRoutersOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := "--etcd-servers=http://" + cluster.Router("main-a-a").Ports[1].Address + ",http://" + cluster.Router("main-a-b").Ports[1].Address
-	if flags, notes, err := For(cluster, false, cluster.Machine("a")); err != nil || flags[0] != want || len(notes) > 0 {
+	if flags, notes, err := For(cluster, Options{Machine: cluster.Machine("a")}); err != nil || flags[0] != want || len(notes) > 0 {
 		t.Errorf("got %v with %q and %v, want %s", flags, notes, err, want)
 	}
 }
