@@ -10,10 +10,10 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // behindProxy returns a client of etcd's grpc-proxy, before the unified port of a new cluster.
@@ -22,11 +22,15 @@ func behindProxy(t *testing.T) *clientv3.Client {
 }
 
 func proxyTo(t *testing.T, cluster *harness.Cluster) *clientv3.Client {
+	return proxyToPort(t, cluster, "")
+}
+
+func proxyToPort(t *testing.T, cluster *harness.Cluster, shard string) *clientv3.Client {
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
 	t.Cleanup(func() { reservation.Close() })
 	proxy := fmt.Sprint("127.0.0.1:", port)
-	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+cluster.Endpoints("")[0], "--listen-addr="+proxy,
+	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+cluster.Endpoints(shard)[0], "--listen-addr="+proxy,
 		"--advertise-client-url="+proxy, "--data-dir="+t.TempDir())
 	return cluster.Dial(nil, proxy)
 }
@@ -47,21 +51,38 @@ func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
 	}
 }
 
+// The proxy's cache has one compaction revision, and would apply that of the default shard to all.
 func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
 	t.Parallel()
-	client := behindProxy(t)
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}, {name: pods, replicas: 1}]"})
+	client := proxyTo(t, cluster)
 	current := put(t, client, podKey, "kept")
 	var revision int64
 	for revision <= current {
 		revision = put(t, client, "key", "value")
 	}
-	_, err := client.Compact(within(t), revision)
+	_, refusal := client.Compact(within(t), revision)
+	get(t, client, podKey, clientv3.WithRev(current), clientv3.WithSerializable())
+	expectStatus(t, refusal, codes.FailedPrecondition, "grpc-proxy", "straight to a router")
+	get(t, cluster.Client(""), "key", clientv3.WithRev(revision-1))
+
+	_, err := cluster.Client("").Compact(within(t), revision)
 	must(t, err)
-	_, err = client.Get(within(t), podKey, clientv3.WithRev(current), clientv3.WithSerializable())
-	if !errors.Is(err, rpctypes.ErrCompacted) {
-		must(t, err)
-	}
-	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
+	get(t, client, podKey, clientv3.WithRev(current), clientv3.WithSerializable())
+
+	own := proxyToPort(t, cluster, "pods")
+	_, err = own.Compact(within(t), put(t, own, podKey, "later"))
+	must(t, err)
+}
+
+func TestAPortThatServesASplitOffShardRefusesTheProxysCompact(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	_, err := cluster.Run("split", "/registry/example.com/", "group", "--dir", cluster.Dir)
+	must(t, err)
+	client := proxyToPort(t, cluster, "default")
+	_, err = client.Compact(within(t), get(t, client, defaultKey).Header.Revision)
+	expectStatus(t, err, codes.FailedPrecondition, "grpc-proxy")
 }
 
 func TestAReadSettlesAPutAtARouterButNotBehindTheProxy(t *testing.T) {

@@ -31,7 +31,7 @@ func TestADenialEndsAWatchBehindTheProxy(t *testing.T) {
 // The proxy keeps a compacted watch until its last client has left, and joins to it those that start later.
 func TestAWatchBehindTheProxyIsNotJoinedToACompactedOne(t *testing.T) {
 	t.Parallel()
-	client := behindProxy(t)
+	client := proxyTo(t, harness.Start(t, harness.Options{Config: "shards: [default]"}))
 	first := put(t, client, "key", "first")
 	_, err := client.Compact(within(t), put(t, client, "key", "second"))
 	must(t, err)

@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/presence"
@@ -19,7 +22,19 @@ const compactOthersTime = time.Second
 // firstAgeAllowance is how long a shard is first expected to take to turn an age into a revision.
 const firstAgeAllowance = 50 * time.Millisecond
 
+// etcd's grpc-proxy remembers the revision of a Compact that succeeds, and itself answers "compacted" to any serializable
+// read below it. Each shard counts its own revisions, so on a port with several that would be untrue.
+var errCompactByProxy = status.Error(codes.FailedPrecondition,
+	"keyspace: this port serves several shards, so it refuses a Compact that may come through etcd's grpc-proxy, which would then "+
+		"call other shards' revisions compacted: send it straight to a router with etcdctl or clientv3, or leave the shards to compact by age")
+
+func (p *port) servesSeveralShards() bool { return p.reachesOthers && len(p.shards) > 1 }
+
 func (p *port) compact(call *rpc.Call) {
+	if call.MayBeOfProxy() && p.servesSeveralShards() {
+		reject(call, errCompactByProxy)
+		return
+	}
 	c, fields, ok := p.admitKeyless(call, access.Compact)
 	if !ok {
 		return

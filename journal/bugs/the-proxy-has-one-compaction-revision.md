@@ -1,6 +1,6 @@
 # Behind `grpc-proxy`, a current revision is called compacted
 
-**Found by** an independent test of clients. **Open.**
+**Found by** an independent test of clients. Closed [by a refusal](#refusing-by-the-headers), after the first attempts below.
 
 **How it shows.** A client compacts through a proxy that stands before the unified port. Its serializable read of another shard, at that shard's current revision, then gets the compaction error.
 
@@ -17,8 +17,6 @@ Once the proxy has seen that success, it refuses a serializable read at r and se
 
 A proxy before a shard's own port is right. So is a linearizable read, which the proxy always passes on.
 
-**Test.** `TestACompactBehindTheProxySparesAnotherShardsRevision`, as a known bug.
-
 ## Refusing the proxy's Compact, tried and undone
 
 We had thought that a proxy cannot be told from a direct client. It can: it keeps a watch on `__lostleader`, with [its own headers](a-silent-watch-behind-the-proxy.md).
@@ -34,3 +32,17 @@ An independent review undid it. The manual promises that the proxy works on any 
 
 The reviewer read the proxy of etcd 3.7.4 for another way. It records the revision of the request, and nothing of the response, whenever the call has no error. It hands the same error, or none, to its caller.
 So no answer is a success to the caller and a failure to the cache. Moving the other shards' revisions past R, without compacting them, would spare later reads, but not one at r.
+
+## Refusing by the headers
+
+We went back to the first row of that table. One of the three facts has to go, and a refusal that says what to do is better than an untrue answer.
+A port that serves several shards now refuses a Compact from grpc-go that lacks clientv3's header `client-api-version`. Each call carries that evidence itself, so there is no race and nothing to remember.
+
+That is the unified port of a cluster with several shards, and also a shard's port that still serves what was split off it. The refusal comes before anything is compacted.
+
+**Cost.** On such a port, a Go program that uses gRPC by itself cannot compact, nor can a kube-apiserver behind the proxy. Every shard still compacts by age.
+A proxy that passed a Compact on before the upgrade keeps that revision until it is restarted.
+
+**Tests.** `TestACompactBehindTheProxySparesAnotherShardsRevision` runs the real proxy. Before, its read was told "compacted". It also compacts directly, and through a proxy for one shard's port.
+`TestControlPlane/UnifiedPort` has kube-apiserver compact on the unified port, and `TestEtcdctl` has etcdctl do so.
+`TestAWatchBehindTheProxyIsNotJoinedToACompactedOne` compacts through the proxy, so it now has one shard.
