@@ -65,11 +65,20 @@ groups:
 
       - alert: KeyspaceGatewayFull
         expr: |
-          keyspace_gateway_room_used_ratio > 0.6 or keyspace_gateway_connections / keyspace_gateway_connections_limit > 0.7
+          keyspace_gateway_room_used_ratio > 0.6 or keyspace_gateway_full_ratio > 0.7
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The gateway {{ $labels.instance }} has little room for another's nodes"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayOutOfRoom
+        expr: |
+          keyspace_gateway_full_ratio >= 0.9
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} is about to refuse nodes' watches or connections"
           runbook: docs/gateway.md#monitoring
 
       - alert: KeyspaceGatewayCertificateExpiring

@@ -1,4 +1,4 @@
-# What keyspace-gateway's own user needs for --direct. docs/gateway.md has the steps.
+# What keyspace-gateway's own user needs for --direct, and to tell the other gateways its load. docs/gateway.md has the steps.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: keyspace-gateway-direct}
@@ -21,7 +21,7 @@ kind: Role
 metadata: {name: keyspace-gateway-probes, namespace: kube-public}
 rules:
   - {apiGroups: ["", events.k8s.io], resources: [events], verbs: [create, patch, delete]}
-  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create, update, delete]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [list, create, update, delete]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

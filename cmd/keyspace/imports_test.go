@@ -116,7 +116,8 @@ var mayImport = map[string]string{
 	"store":        "debt etcdwire pause rpc",
 	"finder":       "objects store upstream",
 	"direct":       "clearance finder topology",
-	"gateway":      "direct front gate room upstream",
+	"balance":      "",
+	"gateway":      "balance direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

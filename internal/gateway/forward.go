@@ -12,6 +12,7 @@ import (
 	utilnet "k8s.io/apimachinery/pkg/util/net"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/room"
 )
 
 // A watch keeps its buffer for minutes, and mostly has nothing to put in it.
@@ -24,6 +25,12 @@ func (r *handled) proxy(w http.ResponseWriter) {
 		proxy.BufferPool = smallBuffers
 	}
 	if r.Kind == apicall.List {
+		claim := r.answerClaim(room.ListAnswer)
+		if !r.room.Take(claim) {
+			r.fail(w, r.in, errNoRoom)
+			return
+		}
+		defer r.room.Give(claim)
 		r.in.URL.RawQuery = r.direct.Narrow(r.in.Context(), r.caller, r.Namespace, r.path, r.query)
 	}
 	proxy.ServeHTTP(w, r.in)

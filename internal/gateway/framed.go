@@ -27,12 +27,14 @@ type framed struct {
 	head    h2.Head
 	claimed room.Claim
 	stream  *h2.Stream
-	watched func() // or nil
+	watched func()       // or nil
+	unread  *unreadBytes // of a watch, or nil
 	leave   context.CancelFunc
 
 	sent   time.Time
 	status int             // once the answer has begun
 	held   *apicall.Answer // the beginning of one that may be the store's refusal
+	cut    bool            // the answer was ended, and the rest is dropped
 	relay  atomic.Pointer[upstream.Relay]
 }
 
@@ -54,7 +56,12 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		h.metrics.count(f.Kind, shed)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter(), Hold: h.brake.Hold()}
 	}
-	if f.claimed = f.claim(framedBytes + headBytes(head.URI, head.Fields) + 2*head.Length); !h.room.Take(f.claimed) {
+	holds := framedBytes + headBytes(head.URI, head.Fields) + 2*head.Length
+	f.claimed = f.claim(holds)
+	if f.Kind == apicall.Watch { // which takes room for its answer only while its caller is behind
+		f.claimed.Bytes, f.unread = holds, &unreadBytes{room: h.room, claim: f.answerClaim(room.UnreadWatch)}
+	}
+	if !h.room.Take(f.claimed) {
 		h.metrics.count(f.Kind, noRoom)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter()}
 	}
@@ -78,12 +85,17 @@ func plain(head h2.Head, path string) bool {
 
 func (f *framed) Arrived(stream *h2.Stream, body []byte) {
 	if f.stream, f.body = stream, body; f.Kind == apicall.Watch {
-		f.watched = f.watches.begin(f.Gone)
+		f.watched = f.watches.begin(f.peer, f.Gone)
 	}
 	f.proceed()
 }
 
-func (f *framed) Sent(bytes int) { f.relay.Load().Widen(bytes) }
+func (f *framed) Sent(bytes int) {
+	if f.unread != nil {
+		f.unread.add(-bytes)
+	}
+	f.relay.Load().Widen(bytes)
+}
 
 func (f *framed) Gone() {
 	f.leave()
@@ -95,6 +107,7 @@ func (f *framed) Gone() {
 func (f *framed) Released() {
 	if f.room.Give(f.claimed); f.watched != nil {
 		f.watched()
+		f.unread.close()
 	}
 }
 
@@ -125,6 +138,10 @@ func (f *framed) begin(status int, fields []h2.Field, last bool) {
 }
 
 func (f *framed) Received(data []byte, last bool) {
+	if f.Kind == apicall.Watch {
+		f.passEvents(data, last)
+		return
+	}
 	if held := f.held; held != nil {
 		switch held.Body = append(held.Body, data...); {
 		case !last && len(held.Body) < apicall.MostRefusalBytes:
@@ -140,6 +157,23 @@ func (f *framed) Received(data []byte, last bool) {
 	f.flushStream(last)
 }
 
+// passEvents ends a watch whose caller is behind, if there is no room for what that has yet to take.
+// client-go drops an event that is cut short, and resumes after the last whole one.
+func (f *framed) passEvents(data []byte, last bool) {
+	if f.cut {
+		return
+	}
+	f.unread.add(len(data))
+	f.stream.Write(data, last)
+	f.flushStream(last)
+	if !f.unread.haveRoom() {
+		f.cut = true
+		f.metrics.slowWatches.Inc()
+		f.stream.Truncate()
+		f.relay.Load().Cancel()
+	}
+}
+
 // flushStream leaves an answer that cannot be a stream to go in one write, at its end.
 func (f *framed) flushStream(last bool) {
 	if (f.Kind == apicall.Watch || f.Kind == apicall.Other) && !last {
@@ -149,6 +183,7 @@ func (f *framed) flushStream(last bool) {
 
 func (f *framed) Failed(err error) {
 	switch {
+	case f.cut:
 	case f.status == 0:
 		f.reply(f.unanswered(err, f.method == http.MethodGet))
 	case f.endsCleanly(f.status):

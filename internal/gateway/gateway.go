@@ -11,6 +11,8 @@
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
 //
+// Package balance decides when callers are sent to another gateway.
+//
 // The gateway gives a 429 only before a request is sent, or when the store has refused it, so its 429 means that nothing was applied.
 package gateway
 
@@ -59,7 +61,7 @@ type Options struct {
 	Log   *slog.Logger
 }
 
-// A Gateway holds no data, and knows nothing of other gateways.
+// A Gateway holds no data. Of other gateways it knows only how many connections they have, and have room for.
 type Gateway struct {
 	options     Options
 	credentials atomic.Pointer[identity.Credentials]
@@ -114,6 +116,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 		go g.handler.directEvents.FollowLag(ctx, func() time.Duration { return max(g.front.Loops.Lag(), writer.EventLag()) })
 	}
 	go g.handler.brake.FollowLag(ctx, g.front.Loops.Lag)
+	go g.balanceLoad(ctx)
 	go g.reload(ctx)
 	go g.beat(ctx)
 	return g, nil
@@ -156,7 +159,7 @@ func (g *Gateway) Shutdown() {
 	g.handler.leaving.Store(true)
 	g.options.Log.Info("shutting down", "after", g.options.ShutdownDelay)
 	time.Sleep(g.options.ShutdownDelay)
-	ctx, cancel := context.WithTimeout(context.Background(), g.handler.watches.endAll()+finishTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), g.handler.watches.planDrain()+finishTimeout)
 	defer cancel()
 	g.front.Shutdown(ctx)
 }

@@ -39,7 +39,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	if r.Kind == apicall.Watch {
 		ctx, cancel := context.WithCancel(in.Context())
 		defer cancel()
-		defer h.watches.begin(cancel)()
+		defer h.watches.begin(r.peer, cancel)()
 		r.in, r.ctx = in.WithContext(ctx), ctx
 	}
 	if r.unauthorized() {

@@ -54,13 +54,14 @@ type handler struct {
 	proxyLog                   *log.Logger
 	metrics                    *metrics
 	leaving                    atomic.Bool
+	crowded                    atomic.Bool // it is nearly full, and other gateways have room
 }
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
-		nodes: newNodeWindows(len(apiservers.Servers())), watches: newWatches(), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		nodes: newNodeWindows(len(apiservers.Servers())), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 
@@ -71,6 +72,9 @@ func (h *handler) failUnready(w http.ResponseWriter) (failed bool) {
 		http.Error(w, "the gateway is shutting down", http.StatusServiceUnavailable)
 	case !h.apiservers.Ready():
 		http.Error(w, "no apiserver is ready for the gateway, whose log says why", http.StatusServiceUnavailable)
+	case h.crowded.Load():
+		// At 404, HAProxy's disable-on-404 sends no new callers, and leaves the present ones connected.
+		http.Error(w, "the gateway is nearly full, and others have room", http.StatusNotFound)
 	default:
 		return false
 	}

@@ -28,8 +28,9 @@ var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "r
 
 // No label holds a caller's text.
 type metrics struct {
-	requests *prometheus.CounterVec
-	times    *prometheus.HistogramVec
+	requests              *prometheus.CounterVec
+	times                 *prometheus.HistogramVec
+	slowWatches, sentAway prometheus.Counter
 
 	counters  [apicall.Kinds][outcomes]prometheus.Counter
 	observers [apicall.Kinds]prometheus.Observer
@@ -44,6 +45,12 @@ func newMetrics() *metrics {
 			Name: "keyspace_gateway_request_seconds", Help: "From the arrival of a forwarded or direct request to the beginning of its answer.",
 			Buckets: []float64{0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 2.5, 10},
 		}, []string{"kind"}),
+		slowWatches: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "keyspace_gateway_slow_watches_ended_total", Help: "Watches that were ended since there was no room for what their callers had yet to read.",
+		}),
+		sentAway: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "keyspace_gateway_connections_sent_away_total", Help: "Connections that were ended so that their callers would move to an emptier gateway.",
+		}),
 	}
 	for kind := range apicall.Kind(apicall.Kinds) {
 		m.observers[kind] = m.times.WithLabelValues(kind.String())
@@ -64,7 +71,7 @@ func (m *metrics) served(kind apicall.Kind, o outcome, took time.Duration) {
 // Register adds the gateway's metrics to a registry.
 func (g *Gateway) Register(registry prometheus.Registerer) {
 	h := g.handler
-	registry.MustRegister(h.metrics.requests, h.metrics.times)
+	registry.MustRegister(h.metrics.requests, h.metrics.times, h.metrics.slowWatches, h.metrics.sentAway)
 	gauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read))
 	}
@@ -72,6 +79,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	gauge("keyspace_gateway_connections_limit", "The most that the memory and the limit on open files allow.", nil, func() float64 { return float64(g.front.MostConnections) })
 	gauge("keyspace_gateway_watches", "Watches under way.", nil, func() float64 { return float64(h.watches.open.Load()) })
 	gauge("keyspace_gateway_room_used_ratio", "The part of the memory for requests that they have claimed.", nil, h.room.Full)
+	gauge("keyspace_gateway_full_ratio", "How near the gateway is to its limit on connections or on watches, whichever is nearer.", nil, g.fullness)
 	gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", "When the first ends of the serving certificate, the front proxy's and that for the store.", nil, func() float64 {
 		c := g.credentials.Load()
 		first := min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix())
@@ -97,6 +105,9 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	for _, server := range g.apiservers.Servers() {
 		gauge("keyspace_gateway_apiserver_ready", "1 while an apiserver is ready and takes the gateway for a front proxy.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
 			return oneIf(server.Ready())
+		})
+		gauge("keyspace_gateway_apiserver_watches", "Known callers' plain watches that an apiserver serves for this gateway.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
+			return float64(server.Watches())
 		})
 	}
 }

@@ -52,7 +52,7 @@ func (r *request) sort(h *handler, peer *front.Peer, method, path, query, author
 
 func (r *request) identify(authorization string) {
 	if r.caller = r.callers.Of(r.peer.User, authorization); r.caller.Known {
-		r.peer.Known()
+		r.peer.Known(r.caller.ID)
 	}
 }
 
@@ -200,7 +200,10 @@ func (r *request) mayBeRefusal(status int) bool {
 	return r.Kind == apicall.Event && status == http.StatusInternalServerError
 }
 
-var errStoreRefused = errors.New("the store has refused the write")
+var (
+	errStoreRefused = errors.New("the store has refused the write")
+	errNoRoom       = errors.New("the gateway has no room for the answer")
+)
 
 // unanswered gives up the seat, and words the failure. That has Retry-After, at which client-go repeats even a write, only if the request
 // was not sent, or only reads: client-go also repeats a read when it loses its own connection.
@@ -209,6 +212,10 @@ func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	r.pass.End(false)
 	if errors.Is(err, errStoreRefused) {
 		r.metrics.count(r.Kind, shed)
+		return apicall.Shed()
+	}
+	if errors.Is(err, errNoRoom) {
+		r.metrics.count(r.Kind, noRoom)
 		return apicall.Shed()
 	}
 	sent := !errors.Is(err, upstream.ErrUnsent)
@@ -231,9 +238,22 @@ func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	}
 }
 
-// claim returns the room that a request needs, given what it holds beside its answer.
+// claim returns the room that a request needs from its arrival, given what it holds beside its answer. A list takes room for that once it is sent.
 func (r *request) claim(bytes int64) room.Claim {
-	return room.Claim{Account: r.caller.Account(), Urgent: r.Kind == apicall.Lease && r.caller.Known, Bytes: bytes + int64(upstream.Window(r.Kind))}
+	claim := r.answerClaim(room.Request)
+	claim.Bytes += bytes
+	switch r.Kind {
+	case apicall.List:
+		claim.Use, claim.Bytes = room.WaitingList, bytes
+	case apicall.Watch:
+		claim.Use = room.Watch
+	}
+	return claim
+}
+
+// answerClaim returns the room for as much of its answer as an apiserver may send ahead of the caller.
+func (r *request) answerClaim(use room.Use) room.Claim {
+	return room.Claim{Account: r.caller.Account(), Use: use, Urgent: r.Kind == apicall.Lease && r.caller.Known, Bytes: int64(upstream.Window(r.Kind))}
 }
 
 // headBytes allows for headers being copied on the way.

@@ -150,6 +150,7 @@ type apiserver struct {
 	unready, lacksStore, ignoresProxies atomic.Bool
 	lacksKMS                            atomic.Bool
 	frozen                              sync.RWMutex
+	roster                              mockRoster
 }
 
 func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
@@ -171,6 +172,8 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 			_ = json.NewEncoder(w).Encode(review)
 		case strings.HasSuffix(path, "/extension-apiserver-authentication"):
 			fmt.Fprint(w, `{"data": {"requestheader-username-headers": "[\"x-sso-user\", \"X-Remote-User\"]"}}`)
+		case strings.Contains(path, "/kube-public/leases") && strings.Contains(r.RequestURI, "keyspace-gateway-load"):
+			a.roster.ServeHTTP(w, r)
 		default:
 			if a.served.Add(1); serve != nil {
 				serve(w, r)

@@ -9,42 +9,44 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/front"
 )
 
-// At a shutdown a watch is ended every watchSpacing, or faster if that would take over longestDrain.
 const (
+	// At a shutdown a watch is ended every watchSpacing, or faster if that would take over longestDrain.
 	watchSpacing = 500 * time.Microsecond
 	longestDrain = 30 * time.Second
+	// A caller that is sent away has goAwayLead to hear of that. Its watches then end over leastSpread or more, so that they share its next connection.
+	goAwayLead, leastSpread = 100 * time.Millisecond, time.Second
 )
 
-// watches can end all the watches under way, which would not end by themselves.
+// watches ends the watches of callers that are sent away, which would not end by themselves.
 type watches struct {
-	open   atomic.Int64
-	ending context.Context
-	end    context.CancelFunc
-	spread time.Duration // set before ending ends
+	open  atomic.Int64
+	drain atomic.Int64 // the time.Duration over which a shutdown ends them
 }
 
-func newWatches() *watches {
-	ending, end := context.WithCancel(context.Background())
-	return &watches{ending: ending, end: end}
-}
-
-// begin has endAll cancel a watch.
-func (s *watches) begin(cancel func()) (done func()) {
+// begin has a watch canceled soon after its peer is sent away.
+func (s *watches) begin(peer *front.Peer, cancel func()) (done func()) {
 	s.open.Add(1)
-	forget := context.AfterFunc(s.ending, func() { time.AfterFunc(rand.N(s.spread+1), cancel) })
+	peer.Watches.Add(1)
+	earliestEnd := time.Now().Add(apicall.ShortestWatch)
+	forget := context.AfterFunc(peer.Leaving, func() {
+		spread := max(leastSpread, time.Duration(s.drain.Load()))
+		time.AfterFunc(max(goAwayLead, time.Until(earliestEnd))+rand.N(spread), cancel)
+	})
 	return func() {
 		forget()
+		peer.Watches.Add(-1)
 		s.open.Add(-1)
 	}
 }
 
-// endAll returns the time over which it will end them, so that they do not all begin again at once.
-func (s *watches) endAll() time.Duration {
-	s.spread = min(time.Duration(s.open.Load())*watchSpacing, longestDrain)
-	s.end()
-	return s.spread
+// planDrain comes before all peers are sent away. It returns the time over which their watches will end, so that they do not all begin again at once.
+func (s *watches) planDrain() time.Duration {
+	drain := min(time.Duration(s.open.Load())*watchSpacing, longestDrain)
+	s.drain.Store(int64(drain))
+	return drain
 }
 
 // endsCleanly reports whether an answer must end cleanly, whatever has cut it short. client-go then resumes the watch, as it

@@ -112,7 +112,9 @@ func (s *Server) accept() {
 func (s *Server) greet(tcp net.Conn) {
 	peer := &Peer{Since: time.Now(), strangers: &s.strangers}
 	peer.IP, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // which is TCP's
+	peer.Leaving, peer.sendAway = context.WithCancel(s.leaving)
 	peer.socket = &socket{Socket: poll.Socket{Conn: tcp}, peer: peer, closed: sync.OnceFunc(func() {
+		peer.sendAway()
 		s.peers.Delete(peer)
 		s.strangers.remove(peer)
 		s.connections.Add(-1)
@@ -150,14 +152,11 @@ func (s *Server) identify(peer *Peer, conn *tls.Conn) error {
 func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 	// A ReverseProxy aborts an answer that was cut short only if the context has a server.
 	values := context.WithValue(context.WithValue(context.Background(), http.ServerContextKey, s.http), peerKey{}, peer)
-	open, closed := context.WithCancel(s.leaving)
+	peer.speaksTwo = true
 	two := h2.New(values, conn, &peer.socket.Socket, h2.Options{
 		Handler: s.Handler, MostHeaderBytes: mostHeaderBytes, Patience: idleTimeout, Log: s.Log,
-		Take: func(head h2.Head) h2.Taker { return s.Take(peer, head) },
-		Closed: func() {
-			closed()
-			peer.socket.closed()
-		},
+		Take:   func(head h2.Head) h2.Taker { return s.Take(peer, head) },
+		Closed: peer.socket.closed,
 	})
 	s.peers.Store(peer, nil)
 	if err := s.Loops.Adopt(&peer.socket.Socket, two); err != nil {
@@ -165,7 +164,7 @@ func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 		two.Closed()
 		return
 	}
-	context.AfterFunc(open, two.GoAway)
+	context.AfterFunc(peer.Leaving, two.GoAway)
 }
 
 // Recheck ends the connections whose certificates have expired, are no longer trusted, or have come to be. Only one call may run at a time.
@@ -186,6 +185,17 @@ func (s *Server) Recheck() {
 			peer.hangUp()
 		}
 	}
+}
+
+// Movable returns the peers that could be sent to another gateway, in no order. Those are the known callers that speak HTTP/2, and are not leaving yet.
+func (s *Server) Movable() (peers []*Peer) {
+	for key := range s.peers.Range {
+		peer := key.(*Peer)
+		if peer.speaksTwo && peer.Account() != 0 && peer.Leaving.Err() == nil {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
 }
 
 // Connections returns how many are open.

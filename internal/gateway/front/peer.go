@@ -21,7 +21,13 @@ type Peer struct {
 	IP    string
 	// Introducing says which of its requests wait for a token to be judged, with no room of their own.
 	Introducing struct{ Lease, Other atomic.Bool }
+	// Leaving ends when it is sent away, or its connection ends. Watches counts those that it has open.
+	Leaving context.Context
+	Watches atomic.Int32
 
+	sendAway  context.CancelFunc
+	account   atomic.Uint64 // of a known caller on it, or 0
+	speaksTwo bool
 	socket    *socket
 	strangers *strangers
 	place     atomic.Pointer[list.Element] // among those, or nil
@@ -34,6 +40,12 @@ type peerKey struct{}
 
 // PeerOf returns the peer of a request, given its context.
 func PeerOf(ctx context.Context) *Peer { return ctx.Value(peerKey{}).(*Peer) }
+
+// Account returns the ID of the first known caller on the connection, or 0.
+func (p *Peer) Account() uint64 { return p.account.Load() }
+
+// SendAway tells the caller to make its next requests on a new connection. This one ends once those under way have.
+func (p *Peer) SendAway() { p.sendAway() }
 
 func (p *Peer) hangUp() { _ = p.socket.Close() } // an error means that it is closed
 

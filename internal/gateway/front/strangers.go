@@ -49,5 +49,10 @@ func (s *strangers) dropOldest() bool {
 	return true
 }
 
-// Known says that the peer has shown a good certificate or token.
-func (p *Peer) Known() { p.strangers.remove(p) }
+// Known says that the peer has shown the good certificate or token of an account.
+func (p *Peer) Known(account uint64) {
+	if p.account.Load() == 0 {
+		p.account.Store(account)
+	}
+	p.strangers.remove(p)
+}

@@ -139,6 +139,16 @@ func (s *Stream) Abort() {
 	}
 }
 
+// Truncate ends the body cleanly with what has been sent, and drops the rest. It does nothing if the stream has been released.
+func (s *Stream) Truncate() {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	if s.conn.streams[s.id] == s {
+		s.finished, s.unsent = true, nil
+		s.sendLocked(nil)
+	}
+}
+
 func (s *Stream) sendLocked(data []byte) (rest []byte) {
 	c := s.conn
 	if s.err == nil {

@@ -60,6 +60,11 @@ func (s *Server) Ask(ctx context.Context, method, path, contentType string, body
 	return err
 }
 
+// Ask is Server's, at the fittest apiserver, with a body of JSON.
+func (s *Set) Ask(ctx context.Context, method, path string, body []byte, answer any) error {
+	return s.choose(apicall.Other, identity.Caller{}, nil).Ask(ctx, method, path, "application/json", body, answer)
+}
+
 // Try returns the status with which an apiserver answers a small read with a stranger's token, or 0.
 func (s *Set) Try(caller identity.Caller) (status int) {
 	const patience = 5 * time.Second

@@ -32,6 +32,7 @@ type Relay struct {
 	unbegun int
 	owed    bool        // by Server
 	over    func() bool // says that it need not be recalled
+	watch   relayedWatch
 
 	mu       sync.Mutex
 	call     *h2.Call
@@ -40,11 +41,20 @@ type Relay struct {
 
 // Start sends a request. Its Receiver may be called before Start returns.
 func (s *Set) Start(r *Relay) {
-	if r.set, r.Server = s, s.choose(r.Kind, r.Caller, r.tried); r.Server == nil {
+	r.set = s
+	server := s.choose(r.Kind, r.Caller, r.tried)
+	if server == nil {
 		r.Receiver.Failed(ErrUnsent)
 		return
 	}
-	r.owed, r.over = true, r.Server.recalls[r.Kind].add(r.Cancel)
+	r.startAt(server)
+}
+
+func (r *Relay) startAt(server *Server) {
+	r.Server, r.owed, r.over = server, true, server.recalls[r.Kind].add(r.Cancel)
+	if r.Kind == apicall.Watch {
+		server.watches.open.Add(1)
+	}
 	r.Server.owed[r.Kind].Add()
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
@@ -110,26 +120,47 @@ func (r *relayReceiver) settle() {
 	}
 }
 
-func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
-	if r.settle(); last {
-		r.over()
+// ended says that the request is over at its Server.
+func (r *relayReceiver) ended() {
+	r.over()
+	if r.Kind == apicall.Watch {
+		r.Server.watches.open.Add(-1)
 	}
-	r.Receiver.Began(status, fields, last)
+}
+
+func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
+	r.settle()
+	if last {
+		r.ended()
+	}
+	if r.Kind == apicall.Watch {
+		(*Relay)(r).watchBegan(status, fields, last)
+	} else {
+		r.Receiver.Began(status, fields, last)
+	}
 }
 
 func (r *relayReceiver) Received(data []byte, last bool) {
 	if last {
-		r.over()
+		r.ended()
 	}
-	r.Receiver.Received(data, last)
+	if r.Kind == apicall.Watch {
+		(*Relay)(r).watchReceived(data, last)
+	} else {
+		r.Receiver.Received(data, last)
+	}
 }
 
 func (r *relayReceiver) Failed(err error) {
-	if r.over(); r.owed && errors.Is(err, context.Canceled) {
+	r.ended()
+	if r.owed && errors.Is(err, context.Canceled) {
 		r.owed = false
 		r.Server.owed[r.Kind].Forgive()
 	}
 	switch r.settle(); {
+	case r.watch.expiry != nil:
+		r.Receiver.Received(r.watch.expiry, true)
+		return
 	case errors.Is(err, h2.ErrUnbegun) && r.unbegun < mostUnbegun:
 		r.unbegun++
 	case errors.Is(err, h2.ErrUnbegun), errors.Is(err, ErrUnsent):

@@ -46,6 +46,7 @@ type Server struct {
 	believes    atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
 	owed        [apicall.Kinds]debt.Debt              // requests whose answers have not begun
 	recalls     [apicall.Kinds]recall
+	watches     watchLoad
 	loneWatches recall // which travel alone, so that no ping ends them
 	failedDial  atomic.Pointer[failedDial]
 }

@@ -101,6 +101,7 @@ func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
 	}
 	all.Wait()
 	go s.keepRecalling(ctx)
+	go s.keepWatchesEven(ctx)
 }
 
 // Ready reports whether there is an apiserver that is ready for every request.
@@ -140,7 +141,7 @@ func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server)
 		if !o.takes(kind) || caller.User != nil && o.believes.Load() == nil || slices.Contains(tried, o) {
 			continue
 		}
-		fitness, owed := o.fitness(kind), o.owed[kind].Owed()
+		fitness, owed := o.fitness(kind), o.burden(kind)
 		if best == nil || fitness > bestFitness || fitness == bestFitness && owed < bestOwed {
 			best, bestFitness, bestOwed = o, fitness, owed
 		}
@@ -149,6 +150,15 @@ func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server)
 }
 
 func (s *Server) takes(kind apicall.Kind) bool { return s.General || kind == apicall.Lease }
+
+// burden is the number of answers that the apiserver owes. Open watches count a little, so that they even out.
+func (s *Server) burden(kind apicall.Kind) int32 {
+	const watchesPerAnswer = 64
+	if kind == apicall.Watch {
+		return s.owed[kind].Owed()*watchesPerAnswer + s.watches.open.Load()
+	}
+	return s.owed[kind].Owed()
+}
 
 func (s *Server) fitness(kind apicall.Kind) int32 {
 	fitness := 4 * s.health.Load()

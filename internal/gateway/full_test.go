@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"example.com/keyspace.git/internal/gateway/room"
+)
+
+// kubeletsWatch is as long as a kubelet's own.
+const kubeletsWatch = "/api/v1/namespaces/shop/configmaps?allowWatchBookmarks=true&fieldSelector=metadata.name%3Dkube-root-ca.crt&resourceVersion=1234567890&timeout=45m7s&timeoutSeconds=2707&watch=true"
+
+// nodeNumber returns a node that has connected.
+func (r *rig) nodeNumber(i int) client {
+	node := r.client(issue(r.ca, time.Hour, fmt.Sprint("system:node:", i), "system:nodes"))
+	node.call("GET", "/api", "").want(r.t, 200)
+	return node
+}
+
+// heapOfGateway returns the live bytes that the gateway's code has allocated, by their stacks. It needs a MemProfileRate of 1.
+func heapOfGateway() map[[32]uintptr]int64 {
+	live := map[[32]uintptr]int64{}
+	for range 3 { // the profile is two collections behind
+		runtime.GC()
+	}
+	count, _ := runtime.MemProfile(nil, false)
+	records := make([]runtime.MemProfileRecord, count+1000)
+	count, _ = runtime.MemProfile(records, false)
+	for _, record := range records[:count] {
+		frames := runtime.CallersFrames(record.Stack())
+		for frame, more := frames.Next(); more; frame, more = frames.Next() {
+			if strings.Contains(frame.Function, "/internal/gateway") && !strings.HasSuffix(frame.File, "_test.go") {
+				live[record.Stack0] += record.InUseBytes()
+				break
+			}
+		}
+	}
+	return live
+}
+
+func TestAWatchCountsAsWhatItCosts(t *testing.T) {
+	const nodes, each = 20, 50
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	r := before(t, hang)
+	var clients []client
+	for i := range nodes {
+		clients = append(clients, r.nodeNumber(i))
+	}
+	runtime.MemProfileRate = 1
+	empty := heapOfGateway()
+	for _, node := range clients {
+		for range each {
+			defer node.open(kubeletsWatch, "Accept: application/vnd.kubernetes.protobuf,application/json", "User-Agent: kubelet/v1.34.3 (linux/amd64) kubernetes/0123456").Close()
+		}
+	}
+	var grown int64
+	for stack, bytes := range heapOfGateway() {
+		grown += max(0, bytes-empty[stack]) // earlier tests' memory may be freed meanwhile
+	}
+	costs := grown / (nodes * each)
+	counts := int64(r.handler.room.Full()*float64(r.options.Memory/4*3)) / (nodes * each)
+	t.Logf("a watch holds %d bytes, and counts as %d", costs, counts)
+	if counts < costs || counts > 3*costs {
+		t.Error("the count is wrong")
+	}
+}
+
+func TestAGatewayThatIsFullOfWatchesServesShortRequestsAndSaysSo(t *testing.T) {
+	t.Parallel()
+	var logged lockedLog
+	r := newRig(t)
+	r.options.Memory, r.options.Log = 16<<20, logged.logger()
+	r.start(r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("watch") {
+			hang(w, r)
+		}
+	}))
+	for i, full := 0, false; !full; i++ {
+		node := r.nodeNumber(i)
+		for range 100 {
+			response := must(node.RoundTrip(node.request("GET", kubeletsWatch, nil))) //nolint:bodyclose // it is, below
+			defer response.Body.Close()
+			full = full || response.StatusCode == http.StatusTooManyRequests
+		}
+	}
+	node := r.node()
+	for _, call := range [][2]string{{"PUT", leasePath}, {"POST", eventPath}, {"GET", otherPath}, {"PATCH", "/api/v1/namespaces/shop/pods/a/status"}, {"GET", "/api/v1/namespaces/shop/configmaps"}} {
+		node.call(call[0], call[1], "").want(t, 200)
+	}
+	eventually(t, "the log to say so", func() bool { return logged.has("nearly full") })
+	// No other gateway has room, so a load balancer must keep this one.
+	if node.call("GET", "/readyz", "").want(t, 200); r.fullness() < 0.99 {
+		t.Errorf("its fullness is %v", r.fullness())
+	}
+}
+
+func TestListsThatFillTheirRoomStopNoWatchOrShortRequest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.options.Memory = 32 << 20
+	r.start(r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/pods" {
+			hang(w, r)
+		}
+	}))
+	for i, full := 0, false; !full; i++ {
+		node := r.nodeNumber(i)
+		response := must(node.RoundTrip(node.request("GET", "/api/v1/pods", nil))) //nolint:bodyclose // it is, below
+		defer response.Body.Close()
+		if full = response.StatusCode == http.StatusTooManyRequests; full && response.Header.Get("Retry-After") == "" {
+			t.Error("the refusal has no Retry-After")
+		}
+	}
+	node := r.node()
+	node.call("GET", otherPath, "").want(t, 200)
+	watch := must(node.RoundTrip(node.request("GET", watchPath, nil))) //nolint:bodyclose // it is, below
+	defer watch.Body.Close()
+	if watch.StatusCode != http.StatusOK {
+		t.Errorf("a watch got %s", watch.Status)
+	}
+}
+
+func TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull(t *testing.T) {
+	t.Parallel()
+	const watches, places = 20, 6
+	stream := bytes.Repeat([]byte("0123456789abcdef"), 1<<16)
+	r := newRig(t)
+	r.options.Memory = 8 << 20
+	r.start(r.apiserver(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(stream) }))
+	slow := r.node()
+	slow.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 10_000}
+	var bodies []io.ReadCloser
+	for range watches {
+		bodies = append(bodies, slow.open(watchPath))
+	}
+	eventually(t, "the excess to be ended", func() bool {
+		var ended dto.Metric
+		return r.handler.metrics.slowWatches.Write(&ended) == nil && ended.GetCounter().GetValue() == watches-places
+	})
+	if r.handler.room.Take(room.Claim{Use: room.UnreadWatch, Bytes: 64 << 10}) {
+		t.Error("watches were ended though there was room")
+	}
+	var reading sync.WaitGroup
+	for _, body := range bodies {
+		reading.Go(func() {
+			if got, err := io.ReadAll(body); err != nil || !bytes.HasPrefix(stream, got) {
+				t.Errorf("a watch got %d bytes that are not the stream's first, or %v", len(got), err)
+			}
+		})
+	}
+	reading.Wait()
+	eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
+}

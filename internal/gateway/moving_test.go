@@ -1,0 +1,230 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	coordinationv1 "k8s.io/api/coordination/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+)
+
+// A mockRoster keeps the Leases by which gateways tell their loads.
+type mockRoster struct{ leases sync.Map }
+
+func (m *mockRoster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch r.Method {
+	case http.MethodPut:
+		var lease coordinationv1.Lease
+		if json.NewDecoder(r.Body).Decode(&lease) == nil {
+			m.leases.Store(lease.Name, lease)
+		}
+	case http.MethodDelete:
+		m.leases.Delete(path.Base(r.URL.Path))
+	default:
+		var list coordinationv1.LeaseList
+		for _, lease := range m.leases.Range {
+			list.Items = append(list.Items, lease.(coordinationv1.Lease))
+		}
+		_ = json.NewEncoder(w).Encode(list)
+	}
+}
+
+type lockedLog struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (l *lockedLog) logger() *slog.Logger { return slog.New(slog.NewTextHandler(l, nil)) }
+
+func (l *lockedLog) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *lockedLog) has(words string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return strings.Contains(l.text.String(), words)
+}
+
+// another starts a second gateway with the same files and apiservers.
+func (r *rig) another(memory int64) *rig {
+	other := *r
+	other.options.Memory = memory
+	return other.start()
+}
+
+// keepWatching resumes a watch as an informer does, until the test ends. It fails the test for any end after which that would list again.
+func (c client) keepWatching(t *testing.T, watching *sync.WaitGroup) {
+	watching.Go(func() {
+		for t.Context().Err() == nil {
+			began := time.Now()
+			got := c.do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+c.rig.address+watchPath, nil)))
+			if t.Context().Err() == nil && (got.status != http.StatusOK || got.body == "" && time.Since(began) < time.Second) {
+				t.Errorf("a watch ended after %v with %d %.100q", time.Since(began), got.status, got.body)
+				return
+			}
+		}
+	})
+}
+
+// soon is eventually, for what takes several rounds on a real clock.
+func soon(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited a minute for %s", what)
+		}
+	}
+}
+
+func TestNodesMoveToAGatewayThatHasJoined(t *testing.T) {
+	t.Parallel()
+	const nodes = 24
+	first := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			hang(w, r)
+		}
+	})
+	var second atomic.Pointer[rig]
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	var all []client
+	for i := range nodes {
+		node := first.client(issue(first.ca, time.Hour, fmt.Sprint("system:node:", i), "system:nodes"))
+		node.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) { // as a load balancer would
+			if other := second.Load(); other != nil && other.front.Connections() < first.front.Connections() {
+				address = other.address
+			}
+			return new(net.Dialer).DialContext(ctx, network, address)
+		}
+		node.call("PUT", leasePath, "a").want(t, 200)
+		for range 3 {
+			node.keepWatching(t, &watching)
+		}
+		all = append(all, node)
+	}
+	second.Store(first.another(first.options.Memory))
+	soon(t, "the second gateway to have its share", func() bool {
+		for _, node := range all {
+			node.call("PUT", leasePath, "a").want(t, 200)
+		}
+		return second.Load().handler.watches.open.Load() >= 3*(nodes/2-3) && first.front.Connections() <= nodes/2+3
+	})
+}
+
+func TestAFullGatewayAsksForNoMoreNodesOnlyWhileAnotherHasRoom(t *testing.T) {
+	t.Parallel()
+	small := newRig(t)
+	small.options.Memory = 8 << 20
+	small.start(small.apiserver(hang))
+	for i := range small.front.MostConnections - 1 { // which cannot be moved, and so keep it full
+		node := small.client(issue(small.ca, time.Hour, fmt.Sprint("user-", i)))
+		node.ForceAttemptHTTP2 = false
+		defer node.open(watchPath).Close()
+	}
+	readiness := func() int {
+		answer := httptest.NewRecorder()
+		small.Readyz(answer, nil)
+		return answer.Code
+	}
+	large := small.another(16 << 30)
+	eventually(t, "the small gateway to ask for no more", func() bool { return readiness() == http.StatusNotFound })
+	large.node().call("GET", "/readyz", "").want(t, 200)
+	large.Shutdown()
+	eventually(t, "it to take nodes again", func() bool { return readiness() == http.StatusOK })
+}
+
+func TestWatchesMoveToAnAPIServerThatHasReturned(t *testing.T) {
+	t.Parallel()
+	const watches = 40
+	bookmarks := func(w http.ResponseWriter, r *http.Request) {
+		for ; r.Context().Err() == nil; time.Sleep(300 * time.Millisecond) {
+			fmt.Fprintln(w, "bookmark")
+			w.(http.Flusher).Flush()
+		}
+	}
+	r := newRig(t)
+	old, returning := r.apiserver(bookmarks), r.apiserver(bookmarks)
+	r.start(old, returning)
+	returning.unready.Store(true)
+	r.await(returning, false)
+	var watching sync.WaitGroup
+	t.Cleanup(watching.Wait)
+	node := r.nodeNumber(0)
+	for range watches {
+		node.keepWatching(t, &watching)
+	}
+	eventually(t, "the watches to begin", func() bool { return old.served.Load() == watches })
+	returning.unready.Store(false)
+	soon(t, "them to even out", func() bool { return r.apiservers.Servers()[1].Watches() >= watches/2-3 })
+	if moved := old.served.Load() + returning.served.Load() - watches; moved > watches*3/4 {
+		t.Errorf("%d were moved", moved)
+	}
+}
+
+func TestAWatchThatIsTooOldForOneAPIServerGoesToAnother(t *testing.T) {
+	t.Parallel()
+	status := must(json.Marshal(apierrors.NewResourceExpired("too old resource version: 1 (2)").ErrStatus))
+	event := metav1.WatchEvent{Type: "ERROR"}
+	event.Object.Raw = status
+	for name, expiry := range map[string]string{"JSON": string(must(json.Marshal(event))), "protobuf": "\x00\x00\x00\x90" + string(must(event.Marshal()))} {
+		if !apicall.BeginsExpired([]byte(expiry)) {
+			t.Fatalf("the event is not known in %s", name)
+		}
+		restarted := func(w http.ResponseWriter, _ *http.Request) {
+			w.(http.Flusher).Flush()
+			_, _ = io.WriteString(w, expiry)
+		}
+		for what, c := range map[string]struct {
+			other http.HandlerFunc
+			want  string
+		}{
+			"has the history": {func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "events") }, "events"},
+			"lacks it too":    {restarted, expiry},
+			"refuses":         {func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusForbidden) }, expiry},
+			"refuses bare":    {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, expiry},
+			"fails":           {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, expiry},
+			"compresses": {func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Content-Encoding", "gzip")
+				fmt.Fprint(w, "packed")
+			}, expiry},
+		} {
+			var asked atomic.Int64
+			serve := func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Type", "application/json")
+				if asked.Add(1) == 1 {
+					restarted(w, r)
+				} else {
+					c.other(w, r)
+				}
+			}
+			r := newRig(t)
+			a, b := r.apiserver(serve), r.apiserver(serve)
+			got := r.start(a, b).node().call("GET", watchPath, "").want(t, 200)
+			if got.body != c.want || a.served.Load() != 1 || b.served.Load() != 1 {
+				t.Errorf("in %s, if the other %s, the caller got %q after %d tries", name, what, got.body, asked.Load())
+			}
+			eventually(t, "all to be given back", func() bool {
+				return r.handler.room.Full() == 0 && r.apiservers.Servers()[0].Watches() == 0 && r.apiservers.Servers()[1].Watches() == 0
+			})
+		}
+	}
+}
