@@ -33,6 +33,13 @@ Our client sent no user agent. We gave it one, because trusting a missing header
 The second row proves little. gRPC's C core writes from threads of its own, so its reset had always left before the ping came. It is pinged twice all the same.
 
 **Cost.** A Go client gets the same pings as before, and each call pays one more comparison of a short string. Any other waits two round trips wherever it waited for one, and counts as distant at half the distance.
+These are the means of four puts beside a linearizable reader that never rests for long, in one run on three busy cores. One client sent both user agents, and no put failed.
+
+| Added delay | As grpc-go | As Node |
+|---|--:|--:|
+| None | 4 ms | 8 ms |
+| 100 ms | 256 ms | 406 ms |
+| 550 ms | 2.0 s | 2.8 s |
 
 **What it cannot cover.** A library that reports a cancellation, and then answers two pings in turn before it queues the reset. We know of none.
 
