@@ -33,7 +33,7 @@ func restoreHint() *cobra.Command {
 }
 
 // pathFlags name the flags, of any command, that take a file or directory.
-var pathFlags = []string{"dir", "config", "cluster", "out", "json", "html"}
+var pathFlags = []string{"dir", "config", "cluster", "out", "json", "html", "kubeconfig", "snapshot"}
 
 // remotePath matches a URL, and scp's host:/path.
 var remotePath = regexp.MustCompile(`^[^/]+:/`)

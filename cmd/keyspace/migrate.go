@@ -23,7 +23,7 @@ func importCommand() *cobra.Command {
 		Use:   "import --from URLS",
 		Short: "Copy a running etcd into a new cluster, and take over from it",
 	}
-	cmd.Flags().StringVar(&o.ServersOverrides, "etcd-servers-overrides", "", "the apiservers' flag of this name, or none; required if etcd holds Kubernetes' keys")
+	cmd.Flags().StringVar(&o.Kubeconfig, "kubeconfig", "", "a `FILE` whose user may list every resource at an apiserver of that etcd; required if etcd holds Kubernetes' keys")
 	cmd.Flags().Uint64(standByFlag, 0, "only lift this alarm, unless standard input has a byte before it ends")
 	_ = cmd.Flags().MarkHidden(standByFlag) // it exists
 	o.StandBy = func(alarm uint64) *exec.Cmd {

@@ -4,10 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -22,6 +18,8 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/tools/clientcmd"
+	clientcmdapi "k8s.io/client-go/tools/clientcmd/api"
 
 	"example.com/keyspace.git/conformance/harness"
 )
@@ -122,53 +120,63 @@ func (r *rehearsal) await(stage string) {
 		stage, 2*len(objects), r.renewals, r.conflicts, r.longestGap.Round(time.Millisecond))
 }
 
-// moveCommand returns an import or export. The addresses that the apiservers publish are not this machine's,
-// so it is given a proxy that takes every one of them to the first apiserver.
-func (p *controlPlane) moveCommand(store *harness.Cluster, args ...string) *exec.Cmd {
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		in, _, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			return
-		}
-		defer in.Close()
-		out, err := net.Dial("tcp", strings.TrimPrefix(p.apiservers[0], "https://"))
-		if err != nil {
-			return
-		}
-		defer out.Close()
-		go func() { _, _ = io.Copy(in, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\n\r\n"), out)) }()
-		_, _ = io.Copy(out, in) // until the command hangs up
-	}))
-	p.t.Cleanup(proxy.Close)
-	cmd := exec.Command(store.Executable, append(args, "--dir", store.Dir)...)
-	cmd.Env = append(cmd.Environ(), "HTTPS_PROXY="+proxy.URL, "NO_PROXY=", "no_proxy=")
-	return cmd
+func moveCommand(store *harness.Cluster, args ...string) *exec.Cmd {
+	return exec.Command(store.Executable, append(args, "--dir", store.Dir)...)
 }
 
-// The apiservers are no pods, and nothing in the main etcd shows that they have two more.
-func TestAnImportAsksTheApiserversHowManyEtcdsTheyHave(t *testing.T) {
+// kubeconfigFlag names a kubeconfig as kubeadm writes one, with a client certificate of a user in these groups.
+func (p *controlPlane) kubeconfigFlag(user string, groups ...string) string {
+	files, path := p.issue(user, groups...), p.path(user+".conf")
+	config := clientcmdapi.Config{
+		Clusters:       map[string]*clientcmdapi.Cluster{"test": {Server: p.apiservers[0], CertificateAuthority: files.CAFile}},
+		AuthInfos:      map[string]*clientcmdapi.AuthInfo{"test": {ClientCertificate: files.CertFile, ClientKey: files.KeyFile}},
+		Contexts:       map[string]*clientcmdapi.Context{"test": {Cluster: "test", AuthInfo: "test"}},
+		CurrentContext: "test",
+	}
+	must(p.t, clientcmdapi.FlattenConfig(&config))
+	must(p.t, clientcmd.WriteToFile(config, path))
+	return "--kubeconfig=" + path
+}
+
+// Nothing in the main etcd shows that the apiservers have two more, one of which has no key yet. They ignore the override of a custom resource.
+func TestAnImportAsksAnApiserverWhereEachResourceIs(t *testing.T) {
 	needKubernetes(t)
 	store := harness.Start(t, harness.Options{})
-	main, other, unused := store.StartEtcd(0), store.StartEtcd(0), store.StartEtcd(0)
-	honoured := "--etcd-servers-overrides=/configmaps#http://" + other
-	plane := startAPIServers(t, "--authorization-mode=Node,RBAC", "--etcd-servers=http://"+main, honoured+",example.com/widgets#http://"+unused)
+	main, other, empty := store.StartEtcd(0), store.StartEtcd(0), store.StartEtcd(0)
+	plane := startAPIServers(t, "--authorization-mode=Node,RBAC", "--etcd-servers=http://"+main,
+		fmt.Sprintf("--etcd-servers-overrides=/configmaps#http://%s,batch/cronjobs#http://%s,example.com/jobs#http://%[1]s", other, empty))
 	admin := plane.client(0, adminToken)
 	createNamespace(t, admin, shop)
 	_, err := admin.CoreV1().ConfigMaps(shop).Create(t.Context(), &core.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: "a"}}, metav1.CreateOptions{})
 	must(t, err)
-
-	importing := func(flags ...string) (string, error) {
-		out, err := plane.moveCommand(store, append([]string{"import", "--from", main}, flags...)...).CombinedOutput()
-		return string(out), err
+	post := func(path, object string) error {
+		return admin.RESTClient().Post().AbsPath(path).SetHeader("Content-Type", "application/json").Body([]byte(object)).Do(t.Context()).Error()
 	}
-	named := []string{honoured, "--override=/registry/configmaps/=" + other}
-	unrelated := []string{honoured, named[1], "--override=/calico/=" + unused}
-	for _, tooFew := range [][]string{{"--etcd-servers-overrides=none"}, named, unrelated} {
-		if out, err := importing(tooFew...); err == nil || !strings.Contains(out, "has 2 etcds in its --etcd-servers-overrides") {
-			t.Fatalf("with %q, the import gave %v\n%s", tooFew, err, out)
+	must(t, post("/apis/apiextensions.k8s.io/v1/customresourcedefinitions", `{"metadata": {"name": "jobs.example.com"}, "spec": {
+		"group": "example.com", "scope": "Cluster", "names": {"plural": "jobs", "kind": "Job"},
+		"versions": [{"name": "v1", "served": true, "storage": true, "schema": {"openAPIV3Schema": {"type": "object"}}}]}}`))
+	eventually(t, patience, "the custom resource to be served", func() bool {
+		groups, _ := plane.get(0, "/apis")
+		return strings.Contains(string(groups), "example.com/v1") && plane.probe(0, "/apis/example.com/v1") == nil &&
+			post("/apis/example.com/v1/jobs", `{"apiVersion": "example.com/v1", "kind": "Job", "metadata": {"name": "a"}}`) == nil
+	})
+
+	kubeconfig := plane.kubeconfigFlag("operator", "system:masters")
+	configMaps, cronJobs := "--override=/registry/configmaps/="+other, "--override=/registry/cronjobs/="+empty
+	for reason, flags := range map[string][]string{
+		"add --kubeconfig": {configMaps, cronJobs},
+		"403 Forbidden":    {plane.kubeconfigFlag("stranger"), configMaps, cronJobs},
+		"does not keep /registry/configmaps/, /registry/cronjobs/ in": {kubeconfig},
+		"does not keep /registry/cronjobs/ in":                        {kubeconfig, configMaps},
+		"does not keep /registry/example.com/jobs/ in":                {kubeconfig, configMaps, cronJobs, "--override=/registry/example.com/jobs/=" + other},
+	} {
+		out, err := moveCommand(store, append([]string{"import", "--from", main}, flags...)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), reason) {
+			t.Fatalf("with %q, the import gave %v\n%s", flags, err, out)
 		}
 	}
-	if out, err := importing(append(named, "--override=/unused/="+unused)...); err != nil {
+	out, err := moveCommand(store, "import", "--from", main, kubeconfig, configMaps, cronJobs).CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 }
@@ -200,7 +208,7 @@ func TestCutoverAndRollback(t *testing.T) {
 	r.await("on etcd")
 
 	move := func(args ...string) {
-		cmd := plane.moveCommand(store, append(args, "--cut-over")...)
+		cmd := moveCommand(store, append(args, "--cut-over")...)
 		progress, err := cmd.StderrPipe()
 		must(t, err)
 		must(t, cmd.Start())
@@ -211,7 +219,7 @@ func TestCutoverAndRollback(t *testing.T) {
 		}
 		must(t, cmd.Wait())
 	}
-	move("import", "--from", before, "--etcd-servers-overrides=none")
+	move("import", "--from", before, plane.kubeconfigFlag("operator", "system:masters"))
 	plane.restart(onKeyspace...)
 	r.await("on Keyspace")
 	move("export", "--to", after)

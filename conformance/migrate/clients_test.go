@@ -27,7 +27,7 @@ func TestALostTerminalLeavesAStoreInService(t *testing.T) {
 	}
 	cluster := start(t, "shards: [default]")
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
-	old, args := single(cluster.Dial(nil, endpoint)), []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	old, args := single(cluster.Dial(nil, endpoint)), []string{"import", noResources, "--from", endpoint, "--cut-over"}
 	old.fill(t, 2000, 100)
 
 	unread := exec.Command(cluster.Executable, append(args, "--dir", cluster.Dir)...)

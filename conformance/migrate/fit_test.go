@@ -25,7 +25,7 @@ func TestAnObjectThatCouldNotBeWrittenAgainStopsTheImport(t *testing.T) {
 	endpoint := cluster.StartEtcd(0, "--max-request-bytes=10485760")
 	old, value := dialLarge(t, endpoint), strings.Repeat("x", 9<<20)
 	revision := must(old.Put(t.Context(), key, value))(t).Header.Revision
-	if output, err := (command{args: []string{"import", noOverrides, "--from", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
+	if output, err := (command{args: []string{"import", noResources, "--from", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
 		!strings.Contains(output, "max_request") || strings.Contains(output, "Fencing") {
 		t.Fatalf("got %v\n%s", err, output)
 	}
@@ -33,7 +33,7 @@ func TestAnObjectThatCouldNotBeWrittenAgainStopsTheImport(t *testing.T) {
 	cluster.Stop()
 	must(0, os.WriteFile(cluster.ConfigFile, []byte(config+"max_request: 9.5MiB\n"), 0o600))(t)
 	cluster.Up()
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	ours := dialLarge(t, cluster.Endpoints("")...)
 	swap := ours.Txn(t.Context()).If(clientv3.Compare(clientv3.ModRevision(key), "=", revision)).Then(clientv3.OpPut(key, value+"y")).Else(clientv3.OpGet(key))
 	if !must(swap.Commit())(t).Succeeded {
@@ -54,13 +54,13 @@ func TestAnotherEtcdPrefixIsNoticedAndServed(t *testing.T) {
 	endpoint := plain.StartEtcd(0)
 	old := single(plain.Dial(nil, endpoint))
 	must(old.main.Put(t.Context(), lease, "x"))(t)
-	refuse(t, plain, `etcd_prefix: "`+prefix+`"`, "import", noOverrides, "--from", endpoint, "--cut-over")
+	refuse(t, plain, `etcd_prefix: "`+prefix+`"`, "import", noResources, "--from", endpoint, "--cut-over")
 	if !old.writable(t) {
 		t.Fatal("etcd was fenced")
 	}
 
 	cluster := start(t, "{shards: [leases], etcd_prefix: "+prefix+"}")
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	leases := cluster.Client("leases")
 	if listed := must(leases.Get(t.Context(), prefix+"/leases/", clientv3.WithPrefix()))(t); listed.Count != 1 {
 		t.Errorf("the lease shard has %d keys", listed.Count)
@@ -73,5 +73,5 @@ func TestAnotherEtcdPrefixIsNoticedAndServed(t *testing.T) {
 func TestAMoveDoesNotDropTLSUnasked(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, "shards: [default]")
-	refuse(t, cluster, "--insecure", "import", noOverrides, "--from", "https://"+cluster.StartEtcd(0))
+	refuse(t, cluster, "--insecure", "import", noResources, "--from", "https://"+cluster.StartEtcd(0))
 }

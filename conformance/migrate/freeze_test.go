@@ -77,11 +77,11 @@ func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old, ours := single(cluster.Dial(nil, endpoint)), single(cluster.Client(""))
-	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !old.writable(t) }, "import", noOverrides, "--from")
+	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !old.writable(t) }, "import", noResources, "--from")
 	if awaitWrite(t, old, "/elsewhere/a"); ours.writable(t) {
 		t.Fatal("both stores take writes")
 	}
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	time.Sleep(2 * time.Second) // the first run's fence is still being lifted, again and again
 	if old.writable(t) || len(ours.contents(t)) != 1 {
 		t.Errorf("etcd is not fenced, or the cluster has %v", ours.contents(t))
@@ -105,7 +105,7 @@ func TestAFenceThatGoesUpAfterItsCallOffIsLifted(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	refuse(t, cluster, "called off", "import", noOverrides, "--from", member, "--cut-over")
+	refuse(t, cluster, "called off", "import", noResources, "--from", member, "--cut-over")
 	time.Sleep(12 * time.Second) // longer than a member that answers is watched
 	fence.replay(t)
 	asleep.Store(false)
@@ -124,14 +124,14 @@ func TestAnImportWhoseMachineIsLostInItsFreeze(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	killAt(t, cluster, link, func(c etcdCall) bool { return isCount(c) && !old.writable(t) && !lost.Swap(true) }, "import", noOverrides, "--from")
+	killAt(t, cluster, link, func(c etcdCall) bool { return isCount(c) && !old.writable(t) && !lost.Swap(true) }, "import", noResources, "--from")
 	time.Sleep(livecopy.FenceLapse + time.Second)
 	var stuck error
 	if !old.writable(t) {
 		stuck = errors.New("etcd is still fenced")
 	}
 	knownbug.Shows(t, "an import whose machine dies leaves etcd fenced", stuck)
-	if succeed(t, cluster, "import", noOverrides, "--from", endpoint); !old.writable(t) {
+	if succeed(t, cluster, "import", noResources, "--from", endpoint); !old.writable(t) {
 		t.Error("a rerun did not lift the fence")
 	}
 }

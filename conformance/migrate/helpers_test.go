@@ -31,8 +31,7 @@ const (
 	events = "/registry/events/"
 	bump   = 2_000_000_000
 
-	noOverrides = "--etcd-servers-overrides=none"
-	restartAll  = "--will-restart=/"
+	restartAll = "--will-restart=/"
 )
 
 // Every shard of the tests' layout gets some of these.

@@ -148,9 +148,9 @@ func TestAnImportRevivesNoLease(t *testing.T) {
 	leased(t, old, 1, 600, "/registry/leases/ns/ends")
 	leased(t, old, 2, 600, "/registry/leases/ns/stays")
 	failing, _ := failInFreeze(t, cluster, endpoint)
-	refuse(t, cluster, "called off", "import", noOverrides, "--from", failing, "--cut-over")
+	refuse(t, cluster, "called off", "import", noResources, "--from", failing, "--cut-over")
 	must(old.Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	expectEnded(t, cluster.Client(""), 1)
 	expectLease(t, cluster.Client(""), 2, 600)
 }
@@ -161,11 +161,11 @@ func TestAnImportRefusesTwoLeasesWithOneID(t *testing.T) {
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	leased(t, cluster.Dial(nil, main), 1, 3600, "/a")
 	leased(t, cluster.Dial(nil, second), 1, 300, events+"ns/b")
-	refuse(t, cluster, "both have a lease 1", "import", noOverrides, "--from", main, "--override", events+"="+second, "--cut-over")
+	refuse(t, cluster, "both have a lease 1", "import", noResources, "--from", main, "--override", events+"="+second, "--cut-over")
 	alias := relay(t, cluster, main, func(ctx context.Context, c etcdCall) (proto.Message, error) { return c.send(ctx) })
-	refuse(t, cluster, "if they are one etcd", "import", noOverrides, "--from", main, "--override", "/registry/leases/="+alias, "--cut-over")
+	refuse(t, cluster, "if they are one etcd", "import", noResources, "--from", main, "--override", "/registry/leases/="+alias, "--cut-over")
 	must(cluster.Dial(nil, second).Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", main, "--override", events+"="+second, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", main, "--override", events+"="+second, "--cut-over")
 	expectLease(t, cluster.Client("default"), 1, 3600)
 }
 
@@ -182,9 +182,9 @@ func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
 		}
 		return reply, err
 	})
-	refuse(t, cluster, `"/registry/leases/ns/a" has the lease 1`, "import", noOverrides, "--from", forgetful, "--cut-over")
+	refuse(t, cluster, `"/registry/leases/ns/a" has the lease 1`, "import", noResources, "--from", forgetful, "--cut-over")
 	must(old.Put(t.Context(), "/registry/leases/ns/a", "x"))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", forgetful, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", forgetful, "--cut-over")
 }
 
 // A run that is killed in a revoke bars that etcd from later runs.
@@ -452,7 +452,7 @@ func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
 	old := cluster.Dial(nil, endpoint)
 	leased(t, old, 1, 600, "/lock", "/registry/leases/ns/no-object")
 	leased(t, old, 2, 600)
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	time.Sleep(2 * time.Second)
 	for _, id := range []clientv3.LeaseID{1, 2} {
 		promised := must(old.KeepAliveOnce(t.Context(), id))(t).TTL

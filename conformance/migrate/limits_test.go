@@ -24,7 +24,7 @@ func TestAnImportNeedsRoomBeyondItsKeys(t *testing.T) {
 	cluster := start(t, fmt.Sprintf(config, 16))
 	endpoint := cluster.StartEtcd(0)
 	single(cluster.Dial(nil, endpoint)).fill(t, 3800, 4000) // 94% of it
-	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
+	importing := []string{"import", noResources, "--from", endpoint, "--cut-over"}
 	if output, err := (command{args: importing}).run(t, cluster); err == nil || !strings.Contains(output, "larger `budget`") || strings.Contains(output, "Fencing") {
 		t.Fatalf("got %v\n%s", err, output)
 	}

@@ -58,7 +58,7 @@ func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 			queueUp(t, old, name, id)
 		}
 	}
-	succeed(t, cluster, "import", noOverrides, "--from", oldAt, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", oldAt, "--cut-over")
 	if got, want := lines(ours), lines(old); !slices.Equal(got, want) {
 		t.Fatalf("the import gave %q, want %q", got, want)
 	}

@@ -45,7 +45,7 @@ func moveThereAndBack(t *testing.T, layout string) {
 	must(old.main.Put(t.Context(), events+"left/behind", "from before the override"))(t)
 	must(old.main.Put(t.Context(), "compact_rev_key", "1"))(t)
 
-	importing := []string{"import", noOverrides, "--from", main, "--override", events + "=" + second}
+	importing := []string{"import", noResources, "--from", main, "--override", events + "=" + second}
 	writes := old.startChurnOnEtcd(t, *writers)
 	t.Log(succeed(t, cluster, importing...))
 	if !old.writable(t) || ours.writable(t) {
@@ -106,10 +106,10 @@ func TestLeasesKeepTheirTimeAndSpanShards(t *testing.T) {
 		must(old.Put(t.Context(), prefix+"ns/short", value, clientv3.WithLease(short)))(t)
 		must(old.Put(t.Context(), prefix+"ns/long", value, clientv3.WithLease(long)))(t)
 	}
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint)
+	succeed(t, cluster, "import", noResources, "--from", endpoint)
 	time.Sleep(3 * time.Second)
 	cutOver := time.Now()
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	const renewable = 500 + 60 // a lease that is not kube-apiserver's gets its whole TTL and a minute
 	if left := must(ours.TimeToLive(t.Context(), keyless))(t).TTL; left > renewable || left < renewable-int64(time.Since(cutOver).Seconds())-2 {
 		t.Errorf("%v after the cutover began, the lease with no keys has %d s", time.Since(cutOver), left)
@@ -173,7 +173,7 @@ func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 	old := single(cluster.Dial(nil, endpoint))
 	old.fill(t, 2000, 100)
 	writes := old.startChurnOnEtcd(t, 2)
-	moveInFits(t, cluster, old, func() bool { return ours.writable(t) }, "import", noOverrides, "--from", endpoint, "--cut-over")
+	moveInFits(t, cluster, old, func() bool { return ours.writable(t) }, "import", noResources, "--from", endpoint, "--cut-over")
 	writes.check(t, ours.contents(t))
 	if !maps.EqualFunc(old.contents(t), ours.contents(t), identical) {
 		t.Fatal("the imported keys differ")
@@ -198,10 +198,10 @@ func TestWrongStoresAreRefusedUntouched(t *testing.T) {
 	other := single(cluster.Dial(nil, used))
 	other.fill(t, 400, 10)
 	before := other.contents(t)
-	refuse(t, cluster, "itself", "import", noOverrides, "--from", cluster.Endpoints("")[0], "--cut-over")
-	refuse(t, cluster, "must end with a slash", "import", noOverrides, "--from", used, "--override", "/events="+empty)
+	refuse(t, cluster, "itself", "import", noResources, "--from", cluster.Endpoints("")[0], "--cut-over")
+	refuse(t, cluster, "must end with a slash", "import", noResources, "--from", used, "--override", "/events="+empty)
 	must(ours.main.Put(t.Context(), events+"ns/one", "x"))(t)
-	refuse(t, cluster, "needs a new cluster", "import", noOverrides, "--from", used, "--cut-over")
+	refuse(t, cluster, "needs a new cluster", "import", noResources, "--from", used, "--cut-over")
 	refuse(t, cluster, "needs an empty one", "export", "--to", used, "--cut-over")
 	refuse(t, cluster, "--bump-revision", "export", "--to", empty, "--cut-over")
 	must(ours.main.Put(t.Context(), "/registry/leases/ns/one", "x"))(t)
@@ -210,7 +210,7 @@ func TestWrongStoresAreRefusedUntouched(t *testing.T) {
 	}
 
 	second := harness.Start(t, harness.Options{Config: layout})
-	succeed(t, second, "import", noOverrides, "--from", used)
-	refuse(t, second, "another source", "import", noOverrides, "--from", empty, "--cut-over")
+	succeed(t, second, "import", noResources, "--from", used)
+	refuse(t, second, "another source", "import", noResources, "--from", empty, "--cut-over")
 	refuse(t, second, "still loading", "export", "--to", empty)
 }

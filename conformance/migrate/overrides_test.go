@@ -2,17 +2,14 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // startControlPlane returns an etcd with these keys under /registry/, beside those that any control plane has.
@@ -28,28 +25,6 @@ func startControlPlane(t *testing.T, cluster *harness.Cluster, values map[string
 	return endpoint
 }
 
-// Nothing in the main etcd shows that there are CronJobs in another.
-func TestAnImportNeedsTheApiserversOverrides(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	other := cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
-	importing := []string{"import", "--from", startControlPlane(t, cluster, map[string]string{"cronjobs/shop/old": "from before the override"}), "--cut-over"}
-	refuse(t, cluster, "copy their --etcd-servers-overrides", importing...)
-	refuse(t, cluster, "is empty", append(importing, "--etcd-servers-overrides=")...)
-	for _, bad := range []string{"cronjobs", "batch/cronjobs#", "None", "--etcd-servers-overrides=/events#https://a:2379", "/events#https://a:2379 /pods#https://b:2379"} {
-		refuse(t, cluster, "want group/resource#URLS", append(importing, "--etcd-servers-overrides="+bad)...)
-	}
-	importing = append(importing, "--etcd-servers-overrides=batch/cronjobs#https://a:2379;https://b:2379,networking.k8s.io/ingresses#https://a:2379")
-	refuse(t, cluster, "--override /registry/cronjobs/=https://a:2379,https://b:2379", importing...)
-	importing = append(importing, "--override", "/registry/cronjobs/="+other)
-	refuse(t, cluster, "--override /registry/ingress/=https://a:2379", importing...)
-	succeed(t, cluster, append(importing, "--override", "/registry/ingress/="+other)...)
-	if must(cluster.Client("").Get(t.Context(), "/registry/cronjobs/shop/a"))(t).Count != 1 {
-		t.Error("the CronJob was left behind")
-	}
-}
-
 func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
@@ -57,7 +32,7 @@ func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {
 	for _, key := range []string{"compact_rev_key", "/registry/events/shop/a", "/registry/ingress/shop/a"} {
 		must(cluster.Dial(nil, other).Put(t.Context(), key, "x"))(t)
 	}
-	importing := []string{"import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over", "--override", events + "=" + other, "--override"}
+	importing := []string{"import", noResources, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over", "--override", events + "=" + other, "--override"}
 	refuse(t, cluster, `"/registry/ingress/shop/a"`, append(importing, "/registry/ingresses/="+other)...)
 	succeed(t, cluster, append(importing, "/registry/ingress/="+other)...)
 	if must(cluster.Client("").Get(t.Context(), "/registry/ingress/shop/a"))(t).Count != 1 {
@@ -75,7 +50,7 @@ func TestWhatAnExportWithAnOverrideMakesCanBeImported(t *testing.T) {
 	must(ours.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(2)))(t)
 	succeed(t, cluster, "export", restartAll, "--to", main, "--override", override, "--cut-over")
 	second := harness.Start(t, harness.Options{Config: "shards: [events]"})
-	succeed(t, second, "import", noOverrides, "--from", main, "--override", override, "--cut-over")
+	succeed(t, second, "import", noResources, "--from", main, "--override", override, "--cut-over")
 	expectLease(t, second.Client("events"), 1, 600)
 	expectLease(t, second.Client("events"), 2, 600)
 }
@@ -85,7 +60,7 @@ func TestAnOverridesLeaseStaysOneLeaseInTwoShards(t *testing.T) {
 	cluster := start(t, "shards: [leases, events]")
 	main, other, ours := cluster.StartEtcd(0), cluster.StartEtcd(0), cluster.Client("")
 	leased(t, cluster.Dial(nil, other), 1, 600, events+"ns/a", "/registry/leases/ns/a")
-	succeed(t, cluster, "import", noOverrides, "--from", main, "--override", events+"="+other, "--override", "/registry/leases/="+other, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", main, "--override", events+"="+other, "--override", "/registry/leases/="+other, "--cut-over")
 	if left := must(ours.TimeToLive(t.Context(), 1, clientv3.WithAttachedKeys()))(t); left.GrantedTTL != 600 || len(left.Keys) != 2 {
 		t.Fatalf("the lease has a TTL of %d and the keys %q", left.GrantedTTL, left.Keys)
 	}
@@ -113,7 +88,7 @@ func TestAnImportRefusesALeaseThatTheLastReleaseCutInTwo(t *testing.T) {
 	cluster.Executable = current
 	cluster.Up()
 
-	importing = append(importing, noOverrides, "--cut-over")
+	importing = append(importing, noResources, "--cut-over")
 	refuse(t, cluster, "start again with a new cluster", importing...)
 	must(theirs.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(1)))(t)
 	second := harness.Start(t, harness.Options{Config: config})
@@ -157,15 +132,18 @@ func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
 func TestAnImportLeavesNoResourceInTheMainEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
-	other := cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/services/endpoints/shop/a", "x"))(t)
-	importing := []string{"import", "--cut-over", "--from", startControlPlane(t, cluster, map[string]string{"jobs/shop/a": "x", "services/specs/shop/a": "x"})}
-	honoured, exact := "--etcd-servers-overrides=/endpoints#"+other, "--override=/registry/services/endpoints/="+other
-	refuse(t, cluster, `"/registry/jobs/shop/a"`, append(importing, honoured+",batch.volcano.sh/jobs#"+other, exact, "--override=/registry/jobs/="+other)...)
-	refuse(t, cluster, `"/registry/services/specs/shop/a"`, append(importing, honoured, "--override=/registry/services/="+other)...)
-	refuse(t, cluster, "two etcds for endpoints", append(importing, honoured+",example.com/endpoints#https://b:2379", exact)...)
-	succeed(t, cluster, append(importing, honoured, exact)...)
-	for _, key := range []string{"jobs", "services/specs", "services/endpoints"} {
+	mainAt, otherAt := startControlPlane(t, cluster, map[string]string{"jobs/shop/a": "x", "secrets/shop/a": "x"}), cluster.StartEtcd(0)
+	main, other := cluster.Dial(nil, mainAt), cluster.Dial(nil, otherAt)
+	for _, key := range []string{"/registry/configmaps/shop/a", "/registry/secrets/shop/old"} {
+		must(other.Put(t.Context(), key, "x"))(t)
+	}
+	kubeconfig := startAPIServer(t, standIn{"secrets": main, "configmaps": other})
+	importing := []string{"import", "--cut-over", kubeconfig, "--from", mainAt, "--override=/registry/configmaps/=" + otherAt}
+	refuse(t, cluster, "does not keep /registry/secrets/ in", append(importing, "--override=/registry/secrets/="+otherAt)...)
+	must(other.Delete(t.Context(), "/registry/secrets/shop/old"))(t)
+	refuse(t, cluster, `"/registry/jobs/shop/a"`, append(importing, "--override=/registry/jobs/="+otherAt)...) // which the apiserver does not serve
+	succeed(t, cluster, importing...)
+	for _, key := range []string{"jobs", "secrets", "configmaps"} {
 		if must(cluster.Client("").Get(t.Context(), "/registry/"+key+"/shop/a"))(t).Count != 1 {
 			t.Errorf("%s were left behind", key)
 		}
@@ -189,108 +167,8 @@ func TestAnImportChecksItsOverridesAgainBehindTheFence(t *testing.T) {
 		_, err := source.Put(t.Context(), job, "x")
 		written <- err
 	}()
-	out, err := command{args: []string{"import", "--cut-over", noOverrides, "--from", from, "--override=/registry/jobs/=" + cluster.StartEtcd(0)}}.run(t, cluster)
+	out, err := command{args: []string{"import", "--cut-over", noResources, "--from", from, "--override=/registry/jobs/=" + cluster.StartEtcd(0)}}.run(t, cluster)
 	if tooLate := <-written; tooLate == nil && (err == nil || !strings.Contains(out, job)) {
 		t.Errorf("the import did not refuse to leave the Job behind: %v\n%s", err, out)
 	}
-}
-
-func TestAnImportRefusesAFlagThatEtcdShowsToBeWrong(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	const command = "k8s\x00\x1a\x0ekube-apiserver\x1aZ--etcd-servers-overrides=example.com/widgets#https://a:2379,batch/cronjobs#https://a:2379\x1a\x05--v=2"
-	endpoint := startControlPlane(t, cluster, map[string]string{"pods/kube-system/kube-apiserver-a": command, "ranges/servicenodeports": "x"})
-	must(cluster.Dial(nil, endpoint).Delete(t.Context(), "/registry/leases/", clientv3.WithPrefix()))(t)
-	other := cluster.StartEtcd(0)
-	for _, key := range []string{"/registry/cronjobs/shop/a", "/registry/leases/kube-node-lease/a"} {
-		must(cluster.Dial(nil, other).Put(t.Context(), key, "x"))(t)
-	}
-	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
-	refuse(t, cluster, "keeps batch/cronjobs in another etcd", importing...)
-	importing = append(importing, "--override", "/registry/cronjobs/="+other)
-	refuse(t, cluster, "the Leases are in an etcd that would be left behind", importing...)
-	succeed(t, cluster, append(importing, "--override", "/registry/leases/="+other)...)
-}
-
-func TestAnImportRefusesAWrongFlagOfWhichEtcdShowsNothing(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	must(cluster.Dial(nil, cluster.StartEtcd(0)).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over")
-	count := func(key string) int64 { return must(cluster.Client("").Get(t.Context(), key))(t).Count }
-	if count("/registry/pods/shop/a") != 1 {
-		t.Error("a key of the main etcd was left behind")
-	}
-	var left error
-	if count("/registry/cronjobs/shop/a") == 0 {
-		left = errors.New("the CronJob was left behind")
-	}
-	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides if the apiservers are not pods, and tell it nothing", left)
-}
-
-func TestAnImportReadsAnApiserversPodThoughTheMainEtcdHasOldKeys(t *testing.T) {
-	t.Parallel()
-	const flag, secrets = "--etcd-servers-overrides", "/secrets#https://a.example.internal.net:2379"
-	const ignored = "/leases#https://a:2379,events.k8s.io/events#https://a:2379,example.com/pods#https://a:2379"
-	cluster := start(t, small)
-	endpoint, other := startControlPlane(t, cluster, map[string]string{"secrets/shop/old": "x"}), cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/secrets/shop/new", "x"))(t)
-	words := func(field protowire.Number, words ...string) string {
-		var encoded []byte
-		for _, word := range words {
-			encoded = protowire.AppendString(protowire.AppendTag(encoded, field, protowire.BytesType), word)
-		}
-		return string(encoded)
-	}
-	const command, args = 3, 4 // a container's fields
-	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
-	for _, pod := range []string{
-		words(command, flag+"="+secrets),
-		words(command, flag, secrets),
-		words(args, flag, secrets),
-		words(args, "--etcd_servers_overrides", ignored+","+secrets),
-		words(command, "sh", "-c", "kube-apiserver "+flag+" \\\n '"+secrets+"'"),
-		`{"command":["` + flag + `","` + secrets + `"]}`,
-		words(args, flag, ignored, flag, secrets),
-	} {
-		must(cluster.Dial(nil, endpoint).Put(t.Context(), "/registry/pods/kube-system/kube-apiserver-a", pod))(t)
-		refuse(t, cluster, "keeps /secrets in another etcd", importing...)
-	}
-	succeed(t, cluster, append(importing, "--override", "/registry/secrets/="+other)...)
-}
-
-func TestAnImportRefusesNoOverridesIfAnApiserversPodTakesThemFromAVariable(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	endpoint := startControlPlane(t, cluster, map[string]string{"pods/kube-system/kube-apiserver-a": "--etcd-servers-overrides=$(OVERRIDES)"})
-	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
-	refuse(t, cluster, "from a variable", importing...)
-	other := cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/secrets/shop/a", "x"))(t)
-	succeed(t, cluster, append(importing, "--override", "/registry/secrets/="+other)...)
-}
-
-func TestAnImportRefusesKubeadmsControlPlaneWithoutItsPods(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	endpoint, other := startControlPlane(t, cluster, map[string]string{"configmaps/kube-system/kubeadm-config": "x"}), cluster.StartEtcd(0)
-	must(cluster.Dial(nil, endpoint).Delete(t.Context(), "/registry/pods/", clientv3.WithPrefix()))(t)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/pods/kube-system/kube-apiserver-a", "--etcd-servers-overrides=/pods#"+other))(t)
-	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
-	refuse(t, cluster, "the Pods are in an etcd that would be left behind", importing...)
-	succeed(t, cluster, append(importing, "--override", "/registry/pods/="+other)...)
-}
-
-func TestAnImportRefusesAWrongFlagThatHidesTheApiserversPods(t *testing.T) {
-	t.Parallel()
-	const pod = "/registry/pods/kube-system/kube-apiserver-a"
-	cluster := start(t, small)
-	other := cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), pod, "--etcd-servers-overrides=/pods#"+other))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over")
-	var left error
-	if must(cluster.Client("").Get(t.Context(), pod))(t).Count == 0 {
-		left = errors.New("the Pods were left behind")
-	}
-	knownbug.Shows(t, "an import believes a wrong --etcd-servers-overrides that leaves out the Pods, if the apiservers tell it nothing", left)
 }

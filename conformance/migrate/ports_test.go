@@ -17,7 +17,7 @@ func TestAnImportedLeaseLivesOnThePortOfItsKeys(t *testing.T) {
 	for i, shard := range shards {
 		leased(t, cluster.Dial(nil, endpoint), clientv3.LeaseID(i+1), ttl, fmt.Sprintf("/registry/%s/ns/old", shard), "/beside/"+shard)
 	}
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	unified := cluster.Client("")
 	for i, shard := range shards {
 		port, id, prefix := cluster.Client(shard), clientv3.LeaseID(i+1), fmt.Sprintf("/registry/%s/ns/", shard)

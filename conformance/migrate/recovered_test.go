@@ -16,7 +16,7 @@ func TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened(t *testing.T) {
 	cluster := start(t, "shards: [default, events]\n")
 	endpoint := cluster.StartEtcd(0)
 	must(cluster.Dial(nil, endpoint).Put(t.Context(), key, "v"))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint)
+	succeed(t, cluster, "import", noResources, "--from", endpoint)
 	refuse(t, cluster, "still loading", "reopen")
 	cluster.WaitFor("every replica to have the copy", func(s adminapi.Status) bool {
 		return !slices.ContainsFunc(harness.Shard(s, "events").Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 })
@@ -28,7 +28,7 @@ func TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened(t *testing.T) {
 	cluster.WaitFor("the shards", func(s adminapi.Status) bool {
 		return !slices.ContainsFunc(s.Shards, func(shard adminapi.ShardStatus) bool { return !shard.Committing })
 	})
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 
 	cluster.Stop()
 	for _, id := range []string{"events-1", "events-2", "events-3"} {

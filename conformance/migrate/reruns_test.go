@@ -35,18 +35,18 @@ func TestAnImportThatWasGivenUpIsNotComplete(t *testing.T) {
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
 	must(old.Put(t.Context(), "/a", "old"))(t)
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 
 	lifted := must(old.AlarmDisarm(t.Context(), &clientv3.AlarmMember{}))(t).Alarms
 	must(old.Put(t.Context(), "/a", "new"))(t)
-	refuse(t, cluster, "is not fenced", "import", noOverrides, "--from", endpoint)
-	refuse(t, cluster, "is not fenced", "import", noOverrides, "--from", endpoint, "--cut-over")
+	refuse(t, cluster, "is not fenced", "import", noResources, "--from", endpoint)
+	refuse(t, cluster, "is not fenced", "import", noResources, "--from", endpoint, "--cut-over")
 	raise(t, old, lifted[0].MemberID)
-	refuse(t, cluster, "at the cutover", "import", noOverrides, "--from", endpoint, "--cut-over")
+	refuse(t, cluster, "at the cutover", "import", noResources, "--from", endpoint, "--cut-over")
 
 	second := harness.Start(t, harness.Options{Config: small})
 	must(old.AlarmDisarm(t.Context(), &clientv3.AlarmMember{}))(t)
-	succeed(t, second, "import", noOverrides, "--from", endpoint, "--cut-over")
+	succeed(t, second, "import", noResources, "--from", endpoint, "--cut-over")
 	if got := must(second.Client("").Get(t.Context(), "/a"))(t); string(got.Kvs[0].Value) != "new" {
 		t.Errorf("a new cluster has %v", got.Kvs)
 	}
@@ -98,8 +98,8 @@ func TestALateCallOffLiftsNoLaterFence(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	failing, disarms := failInFreeze(t, cluster, endpoint)
-	refuse(t, cluster, "called off", "import", noOverrides, "--from", failing, "--cut-over")
-	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+	refuse(t, cluster, "called off", "import", noResources, "--from", failing, "--cut-over")
+	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	if disarms.replay(t); single(cluster.Dial(nil, endpoint)).writable(t) {
 		t.Error("both stores take writes")
 	}
@@ -111,11 +111,11 @@ func TestAnImportIsFinishedAfterOnlyAnOrderingGroupHasOpened(t *testing.T) {
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	old := store{cluster.Dial(nil, main), cluster.Dial(nil, second)}
 	old.fill(t, 400, 10)
-	importing := []string{"import", noOverrides, "--from", main, "--override", events + "=" + second}
+	importing := []string{"import", noResources, "--from", main, "--override", events + "=" + second}
 
 	// What a run leaves that is killed just after its first step of opening: the copy, leases with their time, and the fences.
 	failing, _ := failInFreeze(t, cluster, main)
-	refuse(t, cluster, "called off", "import", noOverrides, "--from", failing, "--override", events+"="+second, "--cut-over")
+	refuse(t, cluster, "called off", "import", noResources, "--from", failing, "--override", events+"="+second, "--cut-over")
 	planned := must(host.OpenDir(cluster.Dir))(t).Cluster
 	raise(t, old.main, planned.EtcdID())
 	raise(t, old.events, planned.EtcdID())

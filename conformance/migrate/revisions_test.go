@@ -40,7 +40,7 @@ func TestAWatchOfEtcdsLastChangeIsToldThatItIsGone(t *testing.T) {
 			old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 			must(old.Put(t.Context(), pod, "x"))(t)
 			last := must(old.Delete(t.Context(), pod))(t).Header.Revision
-			succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+			succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 			if heard := firstHeard(t, ours, last); heard.CompactRevision == 0 {
 				t.Errorf("a watch from the deletion at %d heard %v", last, heard.Events)
 			}
@@ -67,7 +67,7 @@ func TestAWatcherThatHasSeenEtcdsLastRevisionGoesOn(t *testing.T) {
 				leased(t, old, id+1, 600, fmt.Sprint(key, id))
 			}
 			last := must(old.Get(t.Context(), key))(t).Header.Revision
-			succeed(t, cluster, append([]string{"import", noOverrides, "--cut-over", "--from"}, from...)...)
+			succeed(t, cluster, append([]string{"import", noResources, "--cut-over", "--from"}, from...)...)
 			heard := firstHeardOf(t, ours, key, last+1)
 			if len(heard.Events) == 0 {
 				t.Fatalf("a watcher that was up to date got the error %v", heard.Err())
@@ -164,7 +164,7 @@ func TestALoadingClusterSaysNothingOfLeasesAndFailsItsClientsProbes(t *testing.T
 			old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 			keyed, bare := must(old.Grant(t.Context(), 600))(t).ID, must(old.Grant(t.Context(), 600))(t).ID
 			must(old.Put(t.Context(), pod, "x", clientv3.WithLease(keyed)))(t)
-			succeed(t, cluster, "import", noOverrides, "--from", endpoint)
+			succeed(t, cluster, "import", noResources, "--from", endpoint)
 			for _, client := range []*clientv3.Client{ours, cluster.Client("pods")} {
 				for _, id := range []clientv3.LeaseID{keyed, bare} {
 					for _, options := range [][]clientv3.LeaseOption{nil, {clientv3.WithAttachedKeys()}} {
@@ -182,7 +182,7 @@ func TestALoadingClusterSaysNothingOfLeasesAndFailsItsClientsProbes(t *testing.T
 				return probe(t, s.Routers[0].Admin, "/readyz") == http.StatusOK && probe(t, s.Shards[0].Replicas[0].Admin, "/readyz") == http.StatusOK
 			})
 
-			succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
+			succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 			expectProbes(t, cluster, http.StatusOK)
 			if got := must(ours.TimeToLive(t.Context(), keyed, clientv3.WithAttachedKeys()))(t); got.TTL < 300 || len(got.Keys) != 1 {
 				t.Errorf("after the cutover, TimeToLive gives %+v", got)

@@ -96,3 +96,33 @@ At first it passed with the fix too: the test's apiservers allowed everything, a
 
 **Still open** if no apiserver tells: it lacks those checks, refuses anonymous requests or is out of reach, or the EndpointSlice is encrypted or in the forgotten etcd. A count also cannot show that a wrong, empty etcd was named.
 Refusing on silence would refuse sound control planes that the manual promises to import.
+
+## Closed by asking an apiserver for every resource
+
+Every round above kept the promise that an import needs no credentials, and each left a case. That promise is given up: an etcd with any key under the etcd prefix needs `--kubeconfig`.
+The pods' flags, the table of honoured overrides, the missing Leases and Pods, the health checks, the `/unused/` prefix and the import's own `--etcd-servers-overrides` are deleted.
+
+**Fix** (`import_resources.go`). The import finds every resource that can be watched and is not an aggregated server's, and lists one object of each. The etcd that it would copy that prefix from must have that key, at that resource version.
+Any answer but a list of the right kind is a refusal. The check comes before the shards close for the load, so the same cluster takes the corrected command.
+
+**One object was not enough,** which showed on paper, before it was built.
+
+- A resource is often moved to its own etcd by restoring a snapshot of the main one. Its first object, if it never changed, then has the same name and version in both.
+- A resource with no object yet shows nothing, and the apiservers go on writing to its etcd, which nobody fences.
+
+A list's own resource version is the revision of its etcd during the call, also when the watch cache answers. So the named etcd's revision is read before and after, and the list's must lie between.
+The key is read at that revision, so an object that changes meanwhile needs no retry. To pass wrongly, a forgotten etcd must stand within those few revisions of the named one, and also have no object or the same first one.
+
+| Option | Why not |
+|---|---|
+| Compare counts of objects | A copy of an etcd has the same count until something is created, and two empty resources always have |
+| Look for the key by its name during the copy, with no table of prefixes | Objects change meanwhile, and the refusal would come after the load has taken its etcds' names. The table has seven rows, and a prefix that it lacks is refused once it has an object |
+| Check again behind the fence | The apiservers' flags cannot change without a restart, and the freeze would depend on hundreds of lists |
+| client-go, for the kubeconfig | The store's program links no Kubernetes package. The fields for certificates and tokens take 130 lines. Credential plugins are refused |
+| Run `kubectl` | The store's machines need not have it |
+
+**Kept.** The two checks that no key stays in an etcd that was named. They are exact, and also cover keys that no apiserver serves.
+
+**Cost.** An import needs credentials and a running apiserver. A custom resource whose conversion webhook is down stops it.
+
+**Tests.** `TestAnImportLeavesNoResourceInAnEtcdThatWasNotNamed`, `TestAnImportRefusesIfTheApiserverDoesNotAnswer`, and with real apiservers `TestAnImportAsksAnApiserverWhereEachResourceIs`.

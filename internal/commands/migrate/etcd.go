@@ -189,10 +189,7 @@ func (s *etcdSide) owner(key []byte) part {
 	return owner
 }
 
-// overrides reports whether an override names the etcd for a prefix.
-func (s *etcdSide) overrides(prefix string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(s.byPrefix)), func(named string) bool { return strings.HasPrefix(prefix, named) })
-}
+func (s *etcdSide) ownerOf(key string) *etcd { return s.owner([]byte(key)).(*etcd) }
 
 func (s *etcdSide) bounds() (bounds [][]byte) {
 	for prefix := range s.byPrefix {

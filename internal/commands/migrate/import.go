@@ -59,17 +59,10 @@ func Import(ctx context.Context, o Options) error {
 			return err
 		}
 	}
-	if err := m.checkNoneLeftOut(ctx); err != nil {
-		return err
-	}
-	if err := m.checkApiserversEtcds(ctx); err != nil {
-		return err
-	}
-	if err := m.checkLeases(ctx); err != nil {
-		return err
-	}
-	if err := m.checkOverridesAreWhole(ctx); err != nil {
-		return err
+	for _, check := range []func(context.Context) error{m.checkEveryResourceIsCopied, m.checkLeases, m.checkOverrides} {
+		if err := check(ctx); err != nil {
+			return err
+		}
 	}
 	if m.Vet, err = m.newVetter(ctx); err != nil {
 		return err

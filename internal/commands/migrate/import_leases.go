@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,7 +85,7 @@ func (m *importer) checkLeases(ctx context.Context) error {
 // Any other lease there has ended in etcd since it was copied, and is left no time, whatever an earlier run gave it.
 func (m *importer) settle(ctx context.Context) error {
 	if m.standBy != nil { // this run has just raised the fence, and keys may have been written since its first look
-		if err := cmp.Or(m.checkNoneLeftOut(ctx), m.checkOverridesAreWhole(ctx)); err != nil {
+		if err := m.checkOverrides(ctx); err != nil {
 			return err
 		}
 	}

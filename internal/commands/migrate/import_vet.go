@@ -29,7 +29,7 @@ func (m *importer) newVetter(ctx context.Context) (func(*keyValue) error, error)
 // holds reports whether the etcds have a key that begins so, after the etcd prefix.
 func (m *importer) holds(ctx context.Context, beginning string) (bool, error) {
 	start := m.cluster.EtcdPrefix + beginning
-	key, err := m.etcds.owner([]byte(start)).(*etcd).firstKey(ctx, start, string(etcdwire.PrefixEnd(start)))
+	key, err := m.etcds.ownerOf(start).firstKey(ctx, start, string(etcdwire.PrefixEnd(start)))
 	return key != "", err
 }
 

@@ -30,8 +30,8 @@ type Options struct {
 	CutOver bool
 	// Insecure allows a move from a store with TLS to one without.
 	Insecure bool
-	// ServersOverrides is the apiservers' --etcd-servers-overrides, or "none". An import of Kubernetes' keys needs it.
-	ServersOverrides string
+	// Kubeconfig is the path of that file. An import of Kubernetes' keys asks its apiserver where each resource is.
+	Kubeconfig string
 	// WillRestart has the prefixes whose clients are stopped before an export's etcd is put in their reach, and so remember nothing.
 	WillRestart []string
 	// StandBy returns a command that calls StandBy for an import, with its standard input and output.
