@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -55,8 +57,10 @@ func TestANodeLeavesAGatewayWhoseMachineHasVanished(t *testing.T) {
 		knownbug.Shows(t, "a node stays on a dead connection", second)
 	})
 	t.Run("WithTheManualsVariables", func(t *testing.T) {
-		t.Setenv("HTTP2_READ_IDLE_TIMEOUT_SECONDS", "1")
-		t.Setenv("HTTP2_PING_TIMEOUT_SECONDS", "1")
+		settings := string(must(os.ReadFile("../../deploy/kubelet-gateway.conf")))
+		for _, variable := range regexp.MustCompile(`(?m)^Environment=(\w+)=\d+$`).FindAllStringSubmatch(settings, -1) {
+			t.Setenv(variable[1], "1")
+		}
 		renew := afterVanishing(t)
 		eventually(t, "a renewal", func() bool { return renew(time.Second) == nil })
 	})

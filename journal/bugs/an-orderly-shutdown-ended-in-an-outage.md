@@ -28,5 +28,18 @@ Every other refusal stands: a log that is known to be behind, an empty one, a la
 
 **Consent.** `vouch` now changes nothing without `--accept-data-loss`. It names the replicas that would vote, and exits 1. `status` prints the whole command, with the flags by which it found the cluster, and the alert has the same one.
 
+**Measured** with the setting, on machines in network namespaces under 900 writers, one run each, on busy cores. The figure is the longest that any of three shards was down, and includes the time that machines were off.
+
+| Case | Off for | Before | After |
+|---|--:|--:|--:|
+| Three shut down in turn, and the last stays off | over 2 s | over 38 s, when the run ended | 12.8 s |
+| Three at once | over 2 s | the same, for one shard | 9.9 s |
+| Five in turn | over 2 s | | 12.9 s |
+| All lose power, and one stays off | 5 s | 12.6 s | 12.5 s |
+| One is dead, and one loses power | 5 s | | 12.9 s |
+| One is dead, and two lose power | 5 s | | 15.6 s |
+| One is dead, and one is rebooted | 5 s | | 7.4 s |
+| A zone of six machines is dead, and one more loses power | 5 s | | 13.3 s |
+
 **Tests.** `TestAMajorityReturnsFromAnOrderlyShutdown` stops three and five simulated machines at three paces, and checks that the sealed copy does not open afterwards.
 `TestMachinesReturnWithoutTheLastToStop` does it to real machines under a recorded load: once with the command that `status` prints, and twice with the setting.
