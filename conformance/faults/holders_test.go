@@ -260,6 +260,20 @@ func (h *holders) finish() {
 	}
 }
 
+// lives reports whether a lease is whole. From then on its keys must last for the time that it has left.
+func (h *holders) lives(l *heldLease) (alive bool) {
+	sent := time.Now()
+	_ = h.call("time to live", l, func(ctx context.Context) error { // a failure counts as a lease that is gone
+		got, err := h.client.TimeToLive(ctx, l.id, clientv3.WithAttachedKeys())
+		alive = err == nil && got.TTL >= 0
+		if alive {
+			l.safeUntil = sent.Add(time.Duration(got.TTL-1) * time.Second) // TTLs are rounded down
+		}
+		return err
+	})
+	return alive
+}
+
 // checkRestored compares the lasting leases with a cluster that was restored from a backup, taken between two times.
 func (h *holders) checkRestored(client *clientv3.Client, began, ended time.Time) {
 	restored := &holders{t: h.t, client: client, answers: map[string]int{}}
@@ -273,7 +287,11 @@ func (h *holders) checkRestored(client *clientv3.Client, began, ended time.Time)
 				l.keys[key] = time.Time{}
 			}
 		}
-		switch alive := restored.keepAlive(l); {
+		if restored.keepAlive(l) {
+			restored.broken(l, "it was renewed across a restore")
+		}
+		alive := restored.lives(l)
+		switch {
 		case alive && by(began, was.revoked):
 			restored.broken(l, "it was revoked before the backup, and is back")
 		case alive:
@@ -281,7 +299,7 @@ func (h *holders) checkRestored(client *clientv3.Client, began, ended time.Time)
 			restored.timeToLive(l)
 			restored.revoke(l, harness.Patience)
 		case by(began, was.granted) && !by(ended, was.revoking):
-			restored.broken(l, "it lived throughout the backup, and cannot be renewed")
+			restored.broken(l, "it lived throughout the backup, and is gone")
 		case by(began, was.revoked):
 			l.revoked = was.revoked
 		}

@@ -44,9 +44,9 @@ func TestLeasesThatEarlierReleasesLentOpenWhole(t *testing.T) {
 
 			cluster.Executable = current
 			cluster.Up()
-			old.expectWholeIn(chosenLeases{cluster, t, cluster.Client("")})
+			old.expectWholeIn(chosenLeases{cluster, t, cluster.Client("")}, chosenLeases.expectRenewable)
 			restored := restoreChosenLeases(t, config, dir)
-			old.expectWholeIn(restored)
+			old.expectWholeIn(restored, chosenLeases.expectUnrenewable)
 			for _, client := range []*clientv3.Client{cluster.Client(""), restored.client} {
 				for _, prefix := range lentPrefixes {
 					awaitCount(t, client, fmt.Sprint(prefix, old.brief, "/"), 0)
@@ -80,11 +80,10 @@ func lend(c chosenLeases) lentLeases {
 	return l
 }
 
-func (l lentLeases) expectWholeIn(c chosenLeases) {
+func (l lentLeases) expectWholeIn(c chosenLeases, expectKeepAlive func(chosenLeases, clientv3.LeaseID)) {
 	t := c.t
 	for _, id := range []clientv3.LeaseID{l.used, l.chosen} {
-		_, err := c.client.KeepAliveOnce(patient(t), id)
-		check(t, err)
+		expectKeepAlive(c, id)
 		for _, prefix := range lentPrefixes {
 			c.putKey(fmt.Sprint(prefix, id, "/new"), id)
 		}

@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -22,7 +20,6 @@ import (
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -52,18 +49,6 @@ func (c chosenLeases) put(ctx context.Context, age string, id clientv3.LeaseID) 
 
 func (c chosenLeases) revoke(ctx context.Context, id clientv3.LeaseID) error {
 	_, err := c.client.Revoke(ctx, id)
-	return err
-}
-
-// keepAliveUnrepeated returns the router's own error, on which clientv3 would try again.
-func (c chosenLeases) keepAliveUnrepeated(id clientv3.LeaseID) error {
-	stream, err := pb.NewLeaseClient(c.client.ActiveConnection()).LeaseKeepAlive(patient(c.t))
-	check(c.t, err)
-	check(c.t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
-	renewed, err := stream.Recv()
-	if err == nil && renewed.TTL <= 0 {
-		return rpctypes.ErrGRPCLeaseNotFound
-	}
 	return err
 }
 
@@ -474,8 +459,8 @@ func TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere(t *testing.T)
 	c.expectListed(searched, 0)
 	c.Kill("pods-1")
 	check(t, c.revoke(patient(t), searched))
-	_, err := c.client.KeepAliveOnce(patient(t), other)
-	check(t, err)
+	c.expectUnrenewable(other)
+	c.expectListed(other, 0)
 }
 
 func TestTheKeysOfALostLeaseJoinNoOtherShardsLeaseWithItsID(t *testing.T) {
@@ -493,39 +478,7 @@ func TestTheKeysOfALostLeaseJoinNoOtherShardsLeaseWithItsID(t *testing.T) {
 	expect(t, c.client, "/app/s/a", "v")
 }
 
-func TestKeepAlivesReachAPartWhoseRecordARecoveryHasLost(t *testing.T) {
-	const id = 7
-	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
-	check(t, c.grant(patient(t), id))
-	c.leaveBehind("default")
-	check(t, c.put(patient(t), "old", id))
-	c.recoverFromBehind("default")
-	c.WaitFor("the part to age", func(adminapi.Status) bool { return c.part("leases", id).Left < time.Hour-3*time.Second })
-	aged := c.part("leases", id).Left
-	c.WaitFor("a keep-alive to renew the part", func(adminapi.Status) bool {
-		_, err := c.client.KeepAliveOnce(patient(t), id)
-		check(t, err)
-		return c.part("leases", id).Left > aged
-	})
-}
-
-func TestAKeepAliveFailsIfItMissesAPartWhoseRecordARecoveryHasLost(t *testing.T) {
-	const id = 7
-	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
-	check(t, c.grant(patient(t), id))
-	c.leaveBehind("default")
-	check(t, c.put(patient(t), "old", id))
-	c.Kill("leases-1")
-	c.recoverFromBehind("default")
-	put(t, c.client, "served", "again")
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if renewed, err := c.client.KeepAliveOnce(ctx, id); err == nil {
-		t.Errorf("it promised %d s for a key whose shard is down", renewed.TTL)
-	}
-}
-
-// The home cannot know that the lease has no part in the shard that is down, so it may leave the renewal unconfirmed.
+// The home cannot know that the lease has no part in the shard that is down, so only a Revoke must wait for that.
 func TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere(t *testing.T) {
 	const id = 7
 	c := startChosenLeases(t, "shards: [{name: pods, replicas: 1}, default]")
@@ -535,24 +488,11 @@ func TestAShardThatIsDownBeforeAnySearchEndsNoLeaseWithoutAPartThere(t *testing.
 	c.Kill("pods-1")
 	c.recoverFromBehind("default")
 	put(t, c.client, "served", "again")
-	c.WaitFor("the lease to age", func(adminapi.Status) bool { return c.part("default", id).Left < time.Hour-3*time.Second })
-	var unconfirmed error
-	c.WaitFor("a keep-alive to renew the lease", func(adminapi.Status) bool {
-		sent := time.Now()
-		unconfirmed = c.keepAliveUnrepeated(id)
-		return c.part("default", id).Left > time.Hour-time.Since(sent)-time.Second
-	})
-	if unconfirmed != nil && !errors.Is(unconfirmed, rpctypes.ErrGRPCTimeout) {
-		t.Fatal(unconfirmed)
-	}
-	knownbug.Shows(t, "after a recovery, an older lease's keep-alives time out until every shard has answered", unconfirmed)
+	c.expectUnrenewable(id)
 	check(t, c.grant(patient(t), id+1))
-	check(t, c.keepAliveUnrepeated(id+1))
+	c.expectRenewable(id + 1)
 	c.Restart("pods-1")
-	c.WaitFor("a keep-alive to be confirmed", func(adminapi.Status) bool {
-		_, err := c.client.KeepAliveOnce(patient(t), id)
-		return err == nil
-	})
+	list(t, c.client, "/registry/pods/") // the router has found it again
 	c.expectListed(id, 1)
 }
 
@@ -579,8 +519,7 @@ func TestALeaseThatStripesGiveBackIsNotEndedByAnEarlierGrantsPart(t *testing.T) 
 	c.recoverFromBehind("default")
 	list(t, c.client, "/in/default")
 	for _, id := range []clientv3.LeaseID{seen, missed} {
-		_, err := c.client.KeepAliveOnce(patient(t), id)
-		check(t, err)
+		c.expectUnrenewable(id)
 		check(t, c.put(patient(t), "new", id))
 		c.expectListed(id, 3)
 	}

@@ -104,18 +104,26 @@ func (r *renewal) finish(ctx context.Context, reply shardapi.Reply) {
 	switch {
 	case lease.Kind != shardapi.WholeLease:
 		ttl = 0
-	case err == nil && lease.Unrenewable: // it has not ended, so a TTL of 0 would be wrong too
-		err = outcome{code: shardapi.Unknown}
-	case err == nil && ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted):
-		if err = r.home.leases().Renew(ctx, lease); outcomeOf(err).code == shardapi.LeaseNotFound {
-			ttl, err = 0, nil
-		} else if err != nil {
-			err = outcome{code: shardapi.Unknown} // the home has renewed it
-		}
+	case err == nil && (lease.Unrenewable || ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted)):
+		ttl, err = r.renewParts(ctx, lease, ttl)
 	}
 	r.claim.count(outcomeOf(err).code)
 	r.answer, r.err = etcdwire.AppendInt(etcdwire.AppendInt(r.port.home.header(reply.Revision), 2, r.id), 3, ttl), err
 	close(r.done)
+}
+
+// renewParts returns the TTL or the error that the client is told.
+func (r *renewal) renewParts(ctx context.Context, lease shardapi.LeaseFacts, ttl int64) (int64, error) {
+	err := r.home.leases().Renew(ctx, lease)
+	switch {
+	case err == nil:
+		return ttl, nil
+	case errors.Is(err, leaseparts.ErrUnrenewable): // it has not ended, so a TTL of 0 would be wrong
+		return 0, outcome{code: shardapi.LeaseUnrenewable}
+	case outcomeOf(err).code == shardapi.LeaseNotFound:
+		return 0, nil
+	}
+	return 0, outcome{code: shardapi.Unknown} // the home has renewed it
 }
 
 // send waits for the answer, and sends it. A failure that is the lease's own gets no answer

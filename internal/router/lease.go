@@ -5,6 +5,8 @@ import (
 	"context"
 	"math/rand/v2"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -102,4 +104,22 @@ func (p *port) leaseLeases(call *rpc.Call) {
 			return p.home.answerLatest(ctx, c.ticket, shardapi.OpLeaseLeases, nil)
 		})
 	}
+}
+
+// checkLeaseOfLock is locks.Port.CheckLease.
+func (p *port) checkLeaseOfLock(ctx context.Context, key []byte, id int64) error {
+	s, err := p.route("lock or election", []etcdwire.Span{{Key: key}})
+	if err != nil {
+		return err
+	}
+	held, err := s.leases().Facts(ctx, id)
+	switch {
+	case err != nil:
+		return s.notInDoubt(err)
+	case held.Kind == shardapi.NoLease:
+		return rpctypes.ErrGRPCLeaseNotFound
+	case held.Unrenewable:
+		return outcome{code: shardapi.LeaseUnrenewable}
+	}
+	return nil
 }

@@ -84,7 +84,7 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		}
 	}
 	serveHealth(ctx, server)
-	return server, locks.Serve(ctx, locks.Port{Server: server, ShardOf: func(key, end []byte) (string, error) {
+	return server, locks.Serve(ctx, locks.Port{Server: server, CheckLease: p.checkLeaseOfLock, ShardOf: func(key, end []byte) (string, error) {
 		s, err := p.route("lock or election", []etcdwire.Span{{Key: key, End: end}})
 		if err != nil {
 			return "", err

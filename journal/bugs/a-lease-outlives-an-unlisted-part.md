@@ -1,5 +1,7 @@
 # A lease outlives a part whose record a recovery has lost
 
+Cluster version 11 replaced the memory that is described here: [no lease is renewed across a recovery](../leases-across-a-recovery.md).
+
 **Found by** reading [the protocol](../timing-leases-in-parts.md).
 
 **What happens.** A home is recovered from a replica that has a lease and lacks the listing of its part. The part expires before a search finds it, as it will if the home is down for the TTL.

@@ -336,6 +336,7 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
 		s.ordering.orphanStripes()
 		s.leases.jumpSerials(epoch)
+		s.leases.stopRenewals()
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.sessions, s.leases.former.audited = sessions{}, nil

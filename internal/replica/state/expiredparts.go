@@ -14,7 +14,7 @@ const (
 	rememberedEpochs = 4
 )
 
-// expiredParts are the newest of the open parts that have expired.
+// expiredParts are the newest of the open parts that expired before cluster version 11, which has no need of them.
 //
 // A recovered home learns from them that a lease has ended whose part it no longer lists. Only its last listings can be lost,
 // no part is made while it is down, and later ones are of another epoch. So those parts stay the newest of theirs, whatever else expires.

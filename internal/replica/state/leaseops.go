@@ -137,7 +137,7 @@ func (ls *leases) appendReply(b []byte, c *shardapi.Command, detail int64) []byt
 		return b
 	case shardapi.OpPartList:
 		return codec.AppendUint(codec.AppendInt(b, detail), ls.lastSerial)
-	case shardapi.OpPartMake, shardapi.OpSeal, shardapi.OpRevisionOfAge:
+	case shardapi.OpPartMake, shardapi.OpPartRenew, shardapi.OpSeal, shardapi.OpRevisionOfAge:
 		return codec.AppendInt(b, detail)
 	default:
 		return b

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
@@ -15,7 +16,7 @@ import (
 // So a closed part outlasts every keep-alive that was acknowledged without it.
 const listingTime = time.Minute
 
-// datesListings is the cluster version from which a home can tell that a holder has forgotten parts whose listings it has lost.
+// datesListings is the one cluster version in which a home can tell that a holder has forgotten parts whose listings it has lost.
 const datesListings version.Number = 10
 
 // A numberSpan is the numbers that a shard has given its parts in one epoch.
@@ -36,7 +37,7 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	case shardapi.OpPartList:
 		return ls.list(c)
 	case shardapi.OpPartRenew:
-		return ls.renewPart(c), 0
+		return ls.renewPart(c)
 	case shardapi.OpSeal:
 		return ls.seal(c)
 	case shardapi.OpPartEnd:
@@ -102,7 +103,7 @@ func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number in
 			return shardapi.OK, int64(last.Number) // which, once it is listed, ends the lease
 		}
 	case held.untimed() && held.is(c.Replaces):
-		made.closed, made.date, left = false, held.date, max(c.Left, 1)
+		made.closed, made.date, made.unrenewable, left = false, held.date, held.unrenewable, max(c.Left, 1)
 	case held.home == c.Home && whole.Includes(ls.facts(c.ID, 0)):
 		return shardapi.OK, int64(held.number)
 	case held.home == c.Home || held.endedInLoad():
@@ -115,24 +116,28 @@ func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number in
 	return shardapi.OK, int64(made.number)
 }
 
-func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
+// renewPart opens a part, and gives it time. An unrenewable one gets time only as it opens, which a put needs.
+func (ls *leases) renewPart(c shardapi.PartChange) (code shardapi.Code, unrenewable int64) {
 	part, _ := ls.find(c.ID)
-	switch fate := ls.fate(c.ID, c.Number); {
+	fate, unrenewable := ls.fate(c.ID, c.Number), etcdwire.Flag(part.unrenewable)
+	switch {
 	case fate == shardapi.PartEnded:
-		return shardapi.LeaseNotFound
+		return shardapi.LeaseNotFound, 0
 	case fate == shardapi.PartLost || part.untimed():
-		return shardapi.LeaseChanged
+		return shardapi.LeaseChanged, 0
 	case part.closed && ls.inDoubt(c.ID):
-		return shardapi.LeaseSealed
+		return shardapi.LeaseSealed, 0
 	case part.closed:
 		part.closed, part.deadline, part.date = false, 0, ls.dateOf(c.ID)
+	case part.unrenewable:
+		return shardapi.OK, unrenewable
 	}
 	if ls.version >= datesListings {
 		part.listedAt = cmp.Or(part.listedAt, c.ListedAt)
 	}
 	part.deadline = max(part.deadline, after(ls.clock, max(c.Left, 1)))
 	ls.set(part)
-	return shardapi.OK
+	return shardapi.OK, unrenewable
 }
 
 func (ls *leases) endPart(p shardapi.PartChange) {
@@ -176,6 +181,9 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 		return shardapi.LeaseChanged, 0
 	case ls.sealOf(c.ID) != 0:
 		return shardapi.LeaseSealed, 0
+	case listed && isTimed(old) && ls.version >= stopsRenewals: // its holder has lost the old part, whose keys may have expired
+		l.unrenewable = true
+		ls.set(l)
 	}
 	if ls.parts.Set(c.LeasePart); c.Dated && ls.version >= datesListings {
 		ls.lastSerial++
@@ -188,11 +196,11 @@ func (ls *leases) mayHaveUnlisted(l lease) bool {
 	return ls.epoch != 0 && l.listed != ls.epoch+1
 }
 
-// jumpSerials comes before a new epoch, and notes the dates that it skips. Earlier losses still count while some lease awaits its search.
+// jumpSerials comes before a new epoch. Version datesListings notes the dates that it skips, and earlier losses still count while some lease awaits its search.
 func (ls *leases) jumpSerials(epoch uint64) {
 	from := ls.lastSerial + 1
 	ls.lastSerial = max(ls.lastSerial+1<<epochShift, epoch<<epochShift)
-	if ls.version < datesListings {
+	if ls.version != datesListings {
 		return
 	}
 	if !ls.anyAwaitsSearch() {

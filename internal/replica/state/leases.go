@@ -26,7 +26,7 @@ type lease struct {
 	home      string        // of a part, unless it is untimed
 	// closed hides it from clients and stripes. A part is closed until it is listed, and a lease that has ended until its parts have.
 	closed      bool
-	unrenewable bool // shardapi.LeaseFacts.Unrenewable
+	unrenewable bool // see unrenewable.go
 }
 
 func (l lease) untimed() bool { return l.ttl == 0 }
@@ -203,7 +203,9 @@ func (ls *leases) expire(budget int) {
 }
 
 func (ls *leases) noteExpiry(part lease) {
-	ls.expired.add(part.home, expiredPart{part.id, part.serial, part.number, part.grantedAt, part.listedAt})
+	if ls.version < stopsRenewals {
+		ls.expired.add(part.home, expiredPart{part.id, part.serial, part.number, part.grantedAt, part.listedAt})
+	}
 }
 
 func (ls *leases) exists(id int64) bool {

@@ -30,7 +30,8 @@ func (ls *leases) seal(c shardapi.PartChange) (code shardapi.Code, lifter int64)
 		return shardapi.OK, 0 // it takes no put as it is
 	}
 	if l, _ := ls.find(c.ID); l.closed { // stripes must know a part to keep its seal
-		if ls.renewPart(c) == shardapi.LeaseSealed {
+		code, _ := ls.renewPart(c)
+		if code == shardapi.LeaseSealed {
 			return shardapi.LeaseSealed, 0
 		}
 	}

@@ -3,13 +3,27 @@ package state
 import (
 	"testing"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// withWaitersLease has a lease from before the recovery. The Lock service refuses it if it is unrenewable, whatever its key's place.
+func withWaitersLease(t *testing.T) *stripedShard {
+	s := newestStripedShard(t, 2)
+	s.grant(1, 60, shardapi.OK)
+	s.settle()
+	return s
+}
+
+func (s *stripedShard) expectWaiterToLose(keepsOrder bool) {
+	s.Helper()
+	same(s, "whether the holder is first", s.holderIsFirst() == nil, keepsOrder)
+	same(s, "whether the waiter's lease is unrenewable", s.facts(shardapi.LeasePart{ID: 1}).Unrenewable, true)
+}
+
 // The waiter's stripe has logged its revision, but no surviving disk has the holder's.
-func TestALocksKeysKeepTheirOrderIfTheOrderingGroupsSurvivorMissedThem(t *testing.T) {
-	recoverBoth := func(missed bool) error {
-		s := newestStripedShard(t, 2)
+func TestNoWaiterWinsIfTheOrderingGroupsSurvivorMissedALocksKeys(t *testing.T) {
+	for _, missed := range []bool{false, true} {
+		s := withWaitersLease(t)
 		order := s.disk()
 		survivor := s.lockBesideASurvivor()
 		if !missed {
@@ -18,28 +32,19 @@ func TestALocksKeysKeepTheirOrderIfTheOrderingGroupsSurvivorMissedThem(t *testin
 		s.recoverStripe(s.stripes[0], survivor)
 		s.recoverOrder(order)
 		s.settle()
-		return s.holderIsFirst()
+		s.expectWaiterToLose(!missed)
 	}
-	if err := recoverBoth(false); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "a write gets a later revision if the ordering group's survivor stopped before it", recoverBoth(true))
 }
 
 // Another replica of the stripe has missed the earlier writes, so the trail keeps their directives.
-func TestALocksKeysKeepTheirOrderIfAnotherReplicaHadLongBeenBehind(t *testing.T) {
-	recoverAfter := func(earlier int) error {
-		s := newestStripedShard(t, 2)
+func TestNoWaiterWinsIfAnotherReplicaHadLongBeenBehind(t *testing.T) {
+	for earlier, keepsOrder := range map[int]bool{100: true, mostTrailBytes / 4: false} {
+		s := withWaitersLease(t)
 		for range earlier {
 			s.write(0, "earlier", 0)
 		}
-		survivor := s.lockBesideASurvivor()
-		s.recoverStripe(s.stripes[0], survivor)
+		s.recoverStripe(s.stripes[0], s.lockBesideASurvivor())
 		s.settle()
-		return s.holderIsFirst()
+		s.expectWaiterToLose(keepsOrder)
 	}
-	if err := recoverAfter(100); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "a write gets a later revision if its stripe's trail was full", recoverAfter(mostTrailBytes/4))
 }

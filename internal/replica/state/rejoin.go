@@ -114,6 +114,7 @@ func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 	told := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return o.version >= RecoversMirrors && o.serving > 0 && l.claimed.Done == 0 })
 	proven := o.provenBy(claimants)
 	o.leases.learn(told, dropDeadEnd(claimants), now)
+	o.leases.stopRenewals()
 	var finishes []func()
 	for _, l := range claimants {
 		finishes = append(finishes, o.rejoin(l, deletes, absences, known, proven))

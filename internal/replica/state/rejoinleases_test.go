@@ -1,12 +1,10 @@
 package state
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
@@ -118,26 +116,14 @@ func (s *stripedShard) searchFor(part shardapi.PartChange) error {
 	return nil
 }
 
-func TestARecoveredOrderingGroupRemembersAPartThatItsStripesSawEnd(t *testing.T) {
-	s, part := expiredSinceSurvivor(t, version.Newest, true)
+func TestInVersion10ARecoveredOrderingGroupRemembersAPartThatItsStripesSawEnd(t *testing.T) {
+	s, part := expiredSinceSurvivor(t, datesListings, true)
 	if err := s.searchFor(part); err != nil {
 		t.Error(err)
 	}
 	same(t, "the part that a put is given", s.makePart(1, 1, 0).Number, part.Number)
 	s.do(shardapi.OpPartRenew, part.Append(nil), shardapi.LeaseNotFound)
 	s.do(shardapi.OpPartRenew, s.makePart(1, 2, 0).Append(nil), shardapi.OK) // of a later grant
-}
-
-func TestARecoveredOrderingGroupRenewsNoExpiredPartThatItsSurvivorMissed(t *testing.T) {
-	s, part := expiredSinceSurvivor(t, version.Newest, false)
-	var remade error
-	if reply := s.apply(shardapi.Command{Op: shardapi.OpPartRenew, Body: part.Append(nil)})[0]; reply.Code == shardapi.LeaseChanged {
-		s.do(shardapi.OpPartRenew, s.makePart(1, 1, part.Number).Append(nil), shardapi.OK)
-		remade = errors.New("the part is made again, and renewed")
-	} else {
-		s.expect(reply, shardapi.LeaseNotFound)
-	}
-	knownbug.Shows(t, "a keep-alive succeeds over expired keys if their ordering group's survivor missed the lease's first use", remade)
 }
 
 // A router may die between listing a part and opening it. That lease lives.
@@ -170,8 +156,8 @@ func TestARecoveredOrderingGroupTakesNoUnopenedPartForExpired(t *testing.T) {
 	}
 }
 
-func TestALossCountsOnlyAgainstOlderLeasesAmongThoseThatStripesBringBack(t *testing.T) {
-	s := holderAt(t, version.Newest)
+func TestInVersion10ALossCountsOnlyAgainstOlderLeasesAmongThoseThatStripesBringBack(t *testing.T) {
+	s := holderAt(t, datesListings)
 	losses := func(id int64) int { return len(s.facts(shardapi.LeasePart{ID: id}).Lost) }
 	for id := int64(1); id <= 3; id++ { // each is lost by one recovery, and none is searched for
 		survivor := s.disk()

@@ -23,7 +23,7 @@ var delays = map[shardapi.LeaseChore]string{
 	shardapi.TimeParts:     "some keys cannot expire until the shards that granted their leases answer",
 	shardapi.SettleIntents: "a Revoke cannot be finished until the shard that decides it answers",
 	shardapi.ForgetParts:   "some expired leases are kept until the shards with their keys answer",
-	shardapi.ListParts:     "some leases from before a restore or recovery cannot be renewed until every shard answers",
+	shardapi.ListParts:     "some leases from before a restore or recovery cannot be revoked until every shard answers",
 }
 
 // Tend does a shard's chores until ctx ends. due reports none unless this process leads it.

@@ -112,19 +112,6 @@ func TestAnExpiredLeaseIsNotFoundOnlyOnceItsKeysAreGone(t *testing.T) {
 	})
 }
 
-func TestAKeepAliveIsNotConfirmedWhileAShardMayHaveAnUnlistedPart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, h := withKeysInHolders(t)
-		c.shards["a"].recoverFromSaved()
-		for want, down := range []bool{true, false} {
-			c.shards["x"].down = down
-			if c.runAlone(func(ctx context.Context) { c.keepAlive(ctx, h, 1, "") }); c.counts["keep-alives"] != want {
-				t.Errorf("%d were confirmed, with the shard out of reach: %t", c.counts["keep-alives"], down)
-			}
-		}
-	})
-}
-
 func TestASplitGivesNoPartToALeaseThatIsRevokedBetweenItsReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, h := withKeysInHolders(t)

@@ -26,9 +26,10 @@ func (h Home) Join(ctx context.Context, id int64, holder string) (shardapi.Loan,
 		if lease.Kind != shardapi.WholeLease {
 			return none, h.failure(shardapi.LeaseNotFound)
 		}
-		switch loan, err := h.join(ctx, lease, holder); {
+		opened, err := h.join(ctx, lease, holder)
+		switch {
 		case err == nil:
-			return loan, nil
+			return opened.loan, nil
 		case CodeOf(err) == shardapi.LeaseChanged:
 			try++
 		case CodeOf(err) != shardapi.LeaseSealed || !pause.For(ctx, SealedRetry):
@@ -38,10 +39,10 @@ func (h Home) Join(ctx context.Context, id int64, holder string) (shardapi.Loan,
 	return none, ShardError{holder, shardapi.Refused, time.Second}
 }
 
-func (h Home) join(ctx context.Context, lease shardapi.LeaseFacts, holder string) (shardapi.Loan, error) {
+func (h Home) join(ctx context.Context, lease shardapi.LeaseFacts, holder string) (openPart, error) {
 	if lease.Decider.Shard != "" { // a split's fence may keep the home from following that
 		if held, _, err := h.Shards.look(ctx, lease.Decider); err != nil || held.Fate == shardapi.PartEnded {
-			return shardapi.Loan{}, cmp.Or(err, h.failure(shardapi.LeaseNotFound))
+			return openPart{}, cmp.Or(err, h.failure(shardapi.LeaseNotFound))
 		}
 	}
 	part, listed := lease.PartIn(holder)
@@ -50,9 +51,23 @@ func (h Home) join(ctx context.Context, lease shardapi.LeaseFacts, holder string
 	}
 	held, revision, err := h.Shards.look(ctx, part)
 	if err != nil || held.Fate == shardapi.PartHeld && held.Kind == shardapi.OpenPart {
-		return loanOf(part, revision), err
+		return openPart{loanOf(part, revision), held.Unrenewable}, err
 	}
-	return h.renew(ctx, lease, part)
+	opened, err := h.Shards.open(ctx, part, lease.Left)
+	switch CodeOf(err) {
+	case shardapi.LeaseChanged: // a part that replaces a lost one makes the lease unrenewable
+		return h.add(ctx, lease, part)
+	case shardapi.LeaseNotFound:
+		return opened, h.finish(ctx, lease)
+	default:
+		return opened, err
+	}
+}
+
+// An openPart is what a holder has said of a part that takes keys.
+type openPart struct {
+	loan        shardapi.Loan
+	unrenewable bool
 }
 
 func loanOf(part shardapi.LeasePart, seenAt int64) shardapi.Loan {
@@ -60,18 +75,18 @@ func loanOf(part shardapi.LeasePart, seenAt int64) shardapi.Loan {
 }
 
 // add makes, lists and opens a part, which takes over the keys of any untimed one with old's number.
-func (h Home) add(ctx context.Context, lease shardapi.LeaseFacts, old shardapi.LeasePart) (shardapi.Loan, error) {
+func (h Home) add(ctx context.Context, lease shardapi.LeaseFacts, old shardapi.LeasePart) (openPart, error) {
 	part, err := h.makePart(ctx, lease, old)
 	if err != nil {
-		return shardapi.Loan{}, err
+		return openPart{}, err
 	}
-	loan, err := h.listAndOpen(ctx, lease, part)
+	opened, err := h.listAndOpen(ctx, lease, part)
 	if CodeOf(err) == shardapi.LeaseNotFound {
 		if held, _, _ := h.Shards.look(ctx, part); held.Kind == shardapi.ClosedPart && held.Grant == lease.Grant {
 			_ = h.Shards.end(ctx, part) // or else it expires
 		}
 	}
-	return loan, err
+	return opened, err
 }
 
 func (h Home) makePart(ctx context.Context, lease shardapi.LeaseFacts, old shardapi.LeasePart) (shardapi.LeasePart, error) {
@@ -81,18 +96,18 @@ func (h Home) makePart(ctx context.Context, lease shardapi.LeaseFacts, old shard
 }
 
 // listAndOpen fails with LeaseChanged if the home has listed another part in that shard since it told of the lease.
-func (h Home) listAndOpen(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
+func (h Home) listAndOpen(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (openPart, error) {
 	old, _ := lease.PartIn(part.Shard)
-	left, err := h.Shards.write(ctx, h.Name, shardapi.OpPartList, shardapi.PartChange{LeasePart: part, Replaces: old.Number, Grant: lease.Grant, Dated: true}.Append(nil))
+	left, err := h.Shards.write(ctx, h.Name, shardapi.OpPartList, shardapi.PartChange{LeasePart: part, Replaces: old.Number, Grant: lease.Grant}.Append(nil))
 	if err != nil {
-		return shardapi.Loan{}, err
+		return openPart{}, err
 	}
-	return h.Shards.open(ctx, part, time.Duration(left.value), left.lastSerial)
+	return h.Shards.open(ctx, part, time.Duration(left.value))
 }
 
-func (shards Shards) open(ctx context.Context, part shardapi.LeasePart, left time.Duration, listedAt uint64) (shardapi.Loan, error) {
-	opened, err := shards.write(ctx, part.Shard, shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: left, ListedAt: listedAt}.Append(nil))
-	return loanOf(part, opened.revision), err
+func (shards Shards) open(ctx context.Context, part shardapi.LeasePart, left time.Duration) (openPart, error) {
+	renewed, err := shards.write(ctx, part.Shard, shardapi.OpPartRenew, shardapi.PartChange{LeasePart: part, Left: left}.Append(nil))
+	return openPart{loanOf(part, renewed.revision), renewed.value != 0}, err
 }
 
 // Follow gives one shard a part of the lease that keys in another have, so that they can move there.
@@ -131,7 +146,7 @@ func (shards Shards) Follow(ctx context.Context, id int64, source, target string
 	held.Since, held.After = held.Grant, held.GrantedAt
 	part, err := h.makePart(ctx, held, shardapi.LeasePart{ID: id, Shard: target})
 	if err == nil {
-		_, err = shards.open(ctx, part, held.Left, held.ListedAt)
+		_, err = shards.open(ctx, part, held.Left)
 	}
 	return err
 }

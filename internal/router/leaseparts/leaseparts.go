@@ -8,10 +8,10 @@
 //   - A part is made closed, then listed, and then opened with the time that the lease had left as it was listed. That covers all earlier keep-alives.
 //   - A keep-alive renews the lease, gets the list in the same step, and is acknowledged only once it has renewed each listed part.
 //   - A part is made before it is listed, and its holder never gives its number again. So if a listed part is missing, the holder can tell whether
-//     it has ended, which ends the lease, or was lost in a restore or a recovery, and is to be made again.
+//     it has ended, which ends the lease, or was lost in a restore or a recovery.
 //   - A Revoke ends the lease with all its parts, or nothing: see intent.go. The home lists the parts of a lease that has ended until they have too.
-//   - A home that has been restored or recovered may have lost some of a list. It searches every holder before it trusts that list again.
-//     Holders remember their newest expired parts for that search. If one may have forgotten such a part, the lease is left to expire.
+//   - No keep-alive is acknowledged once the home, or a holder with a part, has been restored or recovered. The lease is left to expire.
+//   - Such a home may have lost some of a list. It searches every holder before a Revoke trusts that list again.
 //
 // Any step may be repeated, overtaken or left out by a caller that dies.
 package leaseparts
@@ -98,12 +98,7 @@ func (shards Shards) read(ctx context.Context, name string, op shardapi.Op, body
 
 // look returns what a shard knows of a part or a lease, and the revision at which it knew that.
 func (shards Shards) look(ctx context.Context, p shardapi.LeasePart) (shardapi.LeaseFacts, int64, error) {
-	return shards.lookFor(ctx, p, "")
-}
-
-// lookFor is look, and also asks what the shard has forgotten of a home's parts.
-func (shards Shards) lookFor(ctx context.Context, p shardapi.LeasePart, home string) (shardapi.LeaseFacts, int64, error) {
-	reply, err := shards.read(ctx, p.Shard, shardapi.OpLeaseFacts, codec.AppendBytes(p.Append(nil), home))
+	reply, err := shards.read(ctx, p.Shard, shardapi.OpLeaseFacts, p.Append(nil))
 	if err != nil {
 		return shardapi.LeaseFacts{}, 0, err
 	}
@@ -111,11 +106,8 @@ func (shards Shards) lookFor(ctx context.Context, p shardapi.LeasePart, home str
 	return facts, reply.Revision, err
 }
 
-// A result is the numbers in a reply, and its revision.
-type result struct {
-	value, revision int64
-	lastSerial      uint64 // of an OpPartList, or 0
-}
+// A result is the number in a reply, and its revision.
+type result struct{ value, revision int64 }
 
 // write takes a step. Its client's call has been admitted, so it waits in no queue.
 // Only the end of a part deletes keys, and so must not follow a read that came after its client gave up.
@@ -125,7 +117,7 @@ func (shards Shards) write(ctx context.Context, name string, op shardapi.Op, bod
 	}
 	reply, err := shards.call(name, func(s Shard) shardapi.Reply { return s.Do(ctx, op, body, systemTicket()) })
 	r := codec.NewReader(reply.Body)
-	return result{value: r.Int(), lastSerial: r.Uint(), revision: reply.Revision}, err
+	return result{value: r.Int(), revision: reply.Revision}, err
 }
 
 func systemTicket() admission.Ticket {

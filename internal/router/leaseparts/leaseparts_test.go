@@ -5,7 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -33,7 +33,9 @@ type promise struct {
 	until    time.Time
 	revoking bool
 	revoked  bool
-	keys     map[string]string // their shards, once their puts are acknowledged
+	// recovered is the number of the first recovery of a shard with one of its keys, or 0.
+	recovered int
+	keys      map[string]string // their shards, once their puts are acknowledged
 }
 
 // clients use two homes that grant the same few IDs again and again.
@@ -102,7 +104,7 @@ func (c *clients) write(ctx context.Context, id int64, holder string, loans []by
 }
 
 func (c *clients) keepAlive(ctx context.Context, h Home, id int64, _ string) {
-	sent := time.Now()
+	sent, recoveries := time.Now(), c.counts["recoveries"]
 	reply := h.Shards(h.Name).Do(ctx, shardapi.OpLeaseKeepAlive, AskingFacts(etcdwire.AppendInt(nil, 1, id)), admission.Ticket{})
 	if granted, _ := etcdwire.Int(reply.Body, 3); granted == 0 {
 		return
@@ -110,6 +112,9 @@ func (c *clients) keepAlive(ctx context.Context, h Home, id int64, _ string) {
 	lease, _ := FactsIn(reply.Body)
 	switch p := c.promiseOf(h.Name, lease); CodeOf(h.Renew(ctx, lease)) {
 	case shardapi.OK:
+		if p.recovered != 0 && p.recovered <= recoveries && c.version >= 11 {
+			c.Errorf("a keep-alive of %+v was confirmed across a recovery", lease)
+		}
 		if c.counts["keep-alives"]++; sent.Add(ttl).After(p.until) {
 			p.until = sent.Add(ttl)
 		}
@@ -162,6 +167,9 @@ func (c *clients) recoverHolder(holder string) {
 	c.counts["recoveries"]++
 	for _, p := range c.promises {
 		p.revoked = false
+		if p.recovered == 0 && slices.Contains(slices.Collect(maps.Values(p.keys)), holder) {
+			p.recovered = c.counts["recoveries"]
+		}
 		maps.DeleteFunc(p.keys, func(key, in string) bool { return in == holder && !c.has(in, key) })
 	}
 }
@@ -241,38 +249,5 @@ func (c *clients) expectAllToExpire() {
 		if left := s.Stats().Leases + int64(len(c.peek(name, 1).Parts)+len(c.peek(name, 2).Parts)); left > 0 {
 			c.Errorf("%s is left with %d leases and records", name, left)
 		}
-	}
-}
-
-func TestARecoveredHomeConfirmsNoKeepAliveAfterAnUnlistedPartHasExpired(t *testing.T) {
-	for _, putsFirst := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			c := &clients{newWorld(t, 0, "a", "x", "y"), map[grantName]*promise{}, map[string]int{}}
-			run := func(act func(context.Context, Home, int64, string)) {
-				go act(context.WithValue(c.Context(), callerKey{}, 0), Home{"a", c.reach, func() []string { return holders }, nil}, 1, "x")
-				for synctest.Wait(); c.hasWaiting(); {
-					c.deliver(math.MaxInt32)
-				}
-			}
-			home, holder := c.shards["a"], c.shards["x"]
-			run(c.grant)
-			home.save()
-			if run(c.put); c.counts["puts"] != 1 {
-				t.Fatal("the put failed")
-			}
-			home.down = true
-			c.pass(ttl)
-			holder.save()
-			holder.restore()
-			home.recoverFromSaved()
-			if home.down = false; putsFirst {
-				run(c.put)
-			}
-			run(c.keepAlive)
-			run(c.keepAlive)
-			if c.counts["keep-alives"] > 0 || holder.Stats().Keys > 0 || c.peek("a", 1).Kind != shardapi.NoLease {
-				t.Errorf("a lease goes on, though its key has expired: %v", c.counts)
-			}
-		})
 	}
 }

@@ -2,35 +2,50 @@ package leaseparts
 
 import (
 	"context"
-	"slices"
-	"sync/atomic"
+	"errors"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// ErrUnrenewable is returned for a lease that a restore or a recovery has left to expire.
+var ErrUnrenewable = errors.New("the TTL lease is from before a restore or a recovery")
+
 // Renew gives every part the time that its lease has just been given. If one has ended, it ends the lease.
 // It fails while a shard that may have an unlisted part does not answer.
 func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
-	err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error {
-		_, err := h.renew(ctx, lease, part)
-		return err
-	})
-	if err == nil && lease.Unlisted {
+	if lease.Unrenewable {
+		return ErrUnrenewable
+	}
+	err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error { return h.renewPart(ctx, lease, part) })
+	switch {
+	case err == nil && lease.Unlisted:
 		err = h.search(ctx, lease)
+		if err == nil && lostUnderVersion10(lease) {
+			return ErrUnrenewable
+		}
+	case errors.Is(err, ErrUnrenewable) && !lease.Unlisted:
+		_ = h.noteListed(ctx, lease, true) // so that the home stops renewing it too, or else after the next keep-alive
 	}
 	return err
 }
 
-func (h Home) renew(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
-	switch loan, err := h.Shards.open(ctx, part, lease.Left, lease.LastSerial); CodeOf(err) {
-	case shardapi.LeaseChanged:
-		return h.add(ctx, lease, part)
-	case shardapi.LeaseNotFound:
-		return loan, h.finish(ctx, lease)
-	default:
-		return loan, err
+// renewPart never makes a lost part again, since that part's keys may have expired.
+func (h Home) renewPart(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) error {
+	opened, err := h.Shards.open(ctx, part, lease.Left)
+	if CodeOf(err) == shardapi.LeaseChanged && part.Number < shardapi.FirstPartNumber { // see untimed.go
+		opened, err = h.add(ctx, lease, part)
+		if err != nil {
+			return err
+		}
 	}
+	switch {
+	case CodeOf(err) == shardapi.LeaseNotFound:
+		return h.finish(ctx, lease)
+	case CodeOf(err) == shardapi.LeaseChanged || opened.unrenewable:
+		return ErrUnrenewable
+	}
+	return err
 }
 
 // claims reports whether what a holder has is a part of a lease.
@@ -38,31 +53,14 @@ func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
 	return held.Home == h.Name && lease.Includes(held)
 }
 
-// mayHaveForgotten reports whether a lease can have had a part that expired unlisted, and that its holder no longer remembers.
-// A part from after the loss is no proof against that, since a put makes one in place of any that is forgotten.
-func (h Home) mayHaveForgotten(lease, held shardapi.LeaseFacts) bool {
-	return held.Fate != shardapi.PartEnded && slices.ContainsFunc(lease.Lost, func(lost shardapi.LostDates) bool {
-		hadIt := held.Kind == shardapi.OpenPart && h.claims(lease, held) && held.ListedAt < lost.From
-		return !hadIt && slices.ContainsFunc(held.Forgot, func(date uint64) bool {
-			// A clock that is behind can begin an epoch below one that was lost.
-			return lost.Has(date) || date>>shardapi.EpochShift > lease.LastSerial>>shardapi.EpochShift
-		})
-	})
-}
-
 // search lists the parts that the home has lost track of. It fails unless every holder says whether it has one.
-// If one cannot know, it makes the lease unrenewable and returns LeaseChanged.
 func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 	if h.Holders == nil {
 		return h.failure(shardapi.NoLeader)
 	}
-	var unrenewable atomic.Bool
 	err := each(h.Holders(), func(_ int, holder string) error {
 		part, listed := lease.PartIn(holder)
-		held, _, err := h.Shards.lookFor(ctx, part, h.Name)
-		if h.mayHaveForgotten(lease, held) {
-			unrenewable.Store(true)
-		}
+		held, _, err := h.Shards.look(ctx, part)
 		switch {
 		case err != nil, listed && (held.Fate == shardapi.PartHeld || held.Number == part.Number):
 		case held.Kind == shardapi.UntimedPart: // whose holder is about to find its home
@@ -74,13 +72,21 @@ func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 		return err
 	})
 	if err == nil {
-		listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch, Unrenewable: unrenewable.Load()}
-		_, err = h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
+		err = h.noteListed(ctx, lease, lostUnderVersion10(lease))
 	}
-	// The part that was not found may not have been listed when it ended.
-	if CodeOf(err) == shardapi.LeaseNotFound || err == nil && unrenewable.Load() {
+	if CodeOf(err) == shardapi.LeaseNotFound { // the part that was not found may not have been listed when it ended
 		err = h.failure(shardapi.LeaseChanged)
 	}
+	return err
+}
+
+// lostUnderVersion10 reports whether a lease is from before a restore or a recovery that did not itself make it unrenewable.
+func lostUnderVersion10(lease shardapi.LeaseFacts) bool { return len(lease.Lost) > 0 }
+
+// noteListed tells the home that it lists all of a lease's parts.
+func (h Home) noteListed(ctx context.Context, lease shardapi.LeaseFacts, unrenewable bool) error {
+	listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch, Unrenewable: unrenewable}
+	_, err := h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
 	return err
 }
 

@@ -53,10 +53,6 @@ func (c *call) lease() []byte { return c.body[:min(len(c.body), 2)] }
 
 type callerKey struct{}
 
-func newWorld(t *testing.T, seed uint64, names ...string) *world {
-	return newWorldAt(t, version.Newest, seed, names...)
-}
-
 func newWorldAt(t *testing.T, v version.Number, seed uint64, names ...string) *world {
 	w := &world{T: t, Rand: rand.New(rand.NewPCG(seed, 0)), version: v, shards: map[string]*testShard{}}
 	for _, name := range names {

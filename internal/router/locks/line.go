@@ -121,10 +121,8 @@ func (c *call) awaitFirst(l line, p *place) error {
 		switch p.header = found.Header; {
 		case own < 0:
 			return concurrency.ErrSessionExpired
-		case own == len(found.Kvs)-1 && found.Kvs[own].ModRevision == p.written:
-			return nil
 		case own == len(found.Kvs)-1:
-			return c.writeAgain(p)
+			return c.win(p, found.Kvs[own])
 		}
 		p.mayWithdraw = true
 		err = c.follow(found.Kvs[own+1].Key, nil, found.Header.Revision, func(_ *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
@@ -134,6 +132,20 @@ func (c *call) awaitFirst(l line, p *place) error {
 			return err
 		}
 	}
+}
+
+// win takes a place that has been seen to be first, unless its lease is older than a recovery.
+// That may have lost the holder's key, or given it a later revision, and the holder's lease has yet to run out.
+func (c *call) win(p *place, first *mvccpb.KeyValue) error {
+	ctx := c.stream.Context()
+	err := c.persist(ctx, func() error { return c.port.CheckLease(ctx, p.key, p.lease) })
+	switch {
+	case errors.Is(err, rpctypes.ErrGRPCLeaseNotFound):
+		return concurrency.ErrSessionExpired
+	case err != nil || first.ModRevision == p.written:
+		return err
+	}
+	return c.writeAgain(p)
 }
 
 // writeAgain wins a place that is first, and that another call has written since this one did. It puts back this call's value.

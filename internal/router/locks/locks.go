@@ -39,6 +39,9 @@ type Port struct {
 	Server *rpc.Server
 	// ShardOf refuses keys that are not all in one of the port's shards.
 	ShardOf func(key, end []byte) (string, error)
+	// CheckLease refuses a lease that is from before the last restore or recovery of a key's shard, with the
+	// error for its client. It returns rpctypes.ErrGRPCLeaseNotFound if that shard no longer has the lease.
+	CheckLease func(ctx context.Context, key []byte, lease int64) error
 }
 
 // Serve registers the two services. Calls that wait for other clients end with stopping, and the rest may finish.

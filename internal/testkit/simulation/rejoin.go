@@ -32,6 +32,11 @@ func (s *stripedShard) playCatastrophe() {
 	c.strandWrites()
 	c.has(c.keyIn(s.stripes[1]))
 
+	var older []int64
+	leader := w.leader()
+	if whole || leader != nil && leader.process.store.Stats().Version >= leaseRulesSince {
+		older = w.history.grantedLeases()
+	}
 	lost := []*world{s.cutOff}
 	if whole {
 		lost = s.groups()
@@ -52,6 +57,7 @@ func (s *stripedShard) playCatastrophe() {
 		group.recoverFrom(survivors[group])
 	}
 	c.putEverywhere()
+	c.checkNoneIsRenewed(older)
 	c.check()
 	if w.note("stripe recovered"); whole {
 		w.note("ordering group recovered")

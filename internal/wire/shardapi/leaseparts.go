@@ -77,11 +77,11 @@ type PartChange struct {
 	TTL          int64
 	Left         time.Duration
 	After        int64  // as in LeaseFacts
-	ListedAt     uint64 // likewise
+	ListedAt     uint64 // likewise; only in logs of cluster version 10
 	Unrenewable  bool
 	AtOnce       bool      // as AtOnceField
 	Except       StripeSet // as ExceptField
-	Dated        bool      // a listing takes a serial, which those in earlier builds' logs must not
+	Dated        bool      // a listing takes a serial; only in logs of cluster version 10
 }
 
 // Append appends the change's encoding to b.
@@ -169,8 +169,8 @@ type LeaseFacts struct {
 	Epoch    uint64
 	// LastSerial grows with each grant, listing, restore and recovery, so it dates listings.
 	LastSerial  uint64
-	Lost        []LostDates // since all the lease's parts were last known to be listed
-	Unrenewable bool        // a part may have expired of which neither side has a record
+	Lost        []LostDates // under cluster version 10, since all the lease's parts were last known to be listed
+	Unrenewable bool        // it is from before a restore or a recovery; a part says so too
 }
 
 // LostDates are those of the listings that one restore or recovery may have lost. They end with an epoch.

@@ -51,8 +51,8 @@ const (
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 	OpLeaseReshare                 // only in earlier releases' logs
 	OpPartMake                     // PartChange of Home, Grant, Since, TTL, Left and Replaces, to a holder: makes a closed part; replies with its Number, as a varint
-	OpPartList                     // PartChange of LeasePart, Grant, Replaces and Dated, to the home; replies with the time that the lease has left and its LastSerial, as varints
-	OpPartRenew                    // PartChange of Number, Left and ListedAt, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
+	OpPartList                     // PartChange of LeasePart, Grant and Replaces, to the home; replies with the time that the lease has left and its LastSerial, as varints
+	OpPartRenew                    // PartChange of Number and Left, to the holder: opens the part; replies with a varint, 1 if it is unrenewable. LeaseNotFound means PartEnded, and LeaseChanged that it is lost or untimed
 	OpPartEnd                      // PartChange of Number, AtOnce and Except, to the holder: deletes the part and its keys. LeaseChanged means that it lacks the intent which Replaces names
 	OpPartsListed                  // PartChange of Grant, Epoch and Unrenewable, to the home: every shard has been searched for parts in that epoch
 	OpLiftSeals                    // no body; a leader's own, if seals have lapsed
@@ -123,14 +123,15 @@ const (
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.
 const (
-	Refused     Code = iota + 64 // overload; see Reply.RetryAfter
-	NoSpace                      // the shard is at its byte budget; see Reply.RetryAfter
-	WrongKey                     // a key belongs to another shard
-	NoLeader                     // no replica could serve the request in time
-	Resend                       // between replica and shard client only: try again, perhaps elsewhere
-	Denied                       // in a router only: a rule denies one of the keys
-	Partial                      // between replica and shard client only: OK, and the read has more replies
-	Underpriced                  // between replica and router only: ask again as a costly request of Reply.Work
+	Refused          Code = iota + 64 // overload; see Reply.RetryAfter
+	NoSpace                           // the shard is at its byte budget; see Reply.RetryAfter
+	WrongKey                          // a key belongs to another shard
+	NoLeader                          // no replica could serve the request in time
+	Resend                            // between replica and shard client only: try again, perhaps elsewhere
+	Denied                            // in a router only: a rule denies one of the keys
+	Partial                           // between replica and shard client only: OK, and the read has more replies
+	Underpriced                       // between replica and router only: ask again as a costly request of Reply.Work
+	LeaseUnrenewable                  // in a router only: the lease is from before a restore or a recovery
 )
 
 // DidNotRun reports whether the attempt that got this code never reached the state's rules.

@@ -1,0 +1,9 @@
+package state
+
+import "example.com/keyspace.git/internal/wire/version"
+
+// These are the rules of the state that begin with cluster version 11. Earlier entries replay without them.
+const (
+	// stopsRenewals: no TTL lease is renewed across a restore or a recovery. See unrenewable.go.
+	stopsRenewals version.Number = 11
+)
