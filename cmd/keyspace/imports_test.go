@@ -117,7 +117,8 @@ var mayImport = map[string]string{
 	"finder":       "objects store upstream",
 	"direct":       "clearance finder topology",
 	"balance":      "",
-	"gateway":      "balance direct front gate room upstream",
+	"podstatus":    "",
+	"gateway":      "podstatus balance direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
@@ -27,8 +28,9 @@ type framed struct {
 	head    h2.Head
 	claimed room.Claim
 	stream  *h2.Stream
-	watched func()       // or nil
-	unread  *unreadBytes // of a watch, or nil
+	watched func()           // or nil
+	pods    *podstatus.Watch // or nil
+	unread  *unreadBytes     // of a watch, or nil
 	leave   context.CancelFunc
 
 	sent   time.Time
@@ -131,7 +133,7 @@ func (f *framed) Began(status int, fields []h2.Field, last bool) {
 }
 
 func (f *framed) begin(status int, fields []h2.Field, last bool) {
-	f.status = status
+	f.status, f.pods = status, f.followPods(status, fields)
 	f.forwarded(status, f.relay.Load().Server, f.sent)
 	f.stream.Begin(status, fields, last)
 	f.flushStream(last)
@@ -162,6 +164,9 @@ func (f *framed) Received(data []byte, last bool) {
 func (f *framed) passEvents(data []byte, last bool) {
 	if f.cut {
 		return
+	}
+	if f.pods != nil { // before the node can act on the event
+		f.pods.Read(time.Now(), data)
 	}
 	f.unread.add(len(data))
 	f.stream.Write(data, last)

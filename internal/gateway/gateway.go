@@ -6,6 +6,7 @@
 //	identity   finds out who calls
 //	apicall    sorts it
 //	room       bounds the memory that it holds
+//	podstatus  puts it off, if it is a crashing pod's status and the apiservers are busy
 //	gate       holds it back while its like delay Leases
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
 //	finder     narrows it, if it lists one object's Events

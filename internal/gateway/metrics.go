@@ -21,10 +21,11 @@ const (
 	unsent
 	lost   // it was sent, and got no answer
 	failed // it was for a Lease, and an apiserver answered with 429 or a server error
+	putOff // it was for the status of a crashing pod, which its kubelet will send again
 	outcomes
 )
 
-var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "rejected", "unsent", "lost", "failed"}
+var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "rejected", "unsent", "lost", "failed", "put_off"}
 
 // No label holds a caller's text.
 type metrics struct {

@@ -31,6 +31,7 @@ type request struct {
 	way      way
 	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
+	inTurn   bool       // it is for the status of a crashing pod whose turn has come
 	writable bool       // directly, as far as its head tells
 	body     []byte     // once it is held
 	turn     *gate.Turn // while it has a seat
@@ -78,7 +79,7 @@ func (r *request) gate() *gate.Gate {
 		return r.directEvents
 	case r.Kind == apicall.Event:
 		return r.events
-	case r.Kind == apicall.Status && r.caller.Node:
+	case r.Kind == apicall.Status && r.caller.Node, r.inTurn:
 		return r.statuses
 	case r.renews() && r.caller.Known, r.Kind == apicall.Lease && r.caller.Node, r.path == "/readyz":
 		return nil
@@ -108,6 +109,10 @@ func (r *request) tenant() string {
 
 // proceed serves a request that has its room, and whose body is held.
 func (r *request) proceed() {
+	if r.putsOffStatus() {
+		r.refuse(putOff, statusPutOff)
+		return
+	}
 	if g := r.gate(); g != nil {
 		g.Join(r.tenant(), r.caller.Account(), r.seated)
 	} else {
@@ -127,6 +132,10 @@ func (r *request) rejoin() {
 func (r *request) seated(turn *gate.Turn) {
 	if turn == nil && !r.abandoned() && r.gate() == r.others {
 		r.rejoin()
+		return
+	}
+	if turn == nil && r.inTurn {
+		r.refuse(putOff, statusPutOff)
 		return
 	}
 	if r.turn = turn; turn == nil || r.abandoned() {
@@ -185,7 +194,7 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	}
 	r.metrics.served(r.Kind, result, time.Since(r.began))
 	r.callers.Answered(r.caller, status, r.renews())
-	r.turn.Leave(served)
+	r.turn.Leave(served && (!r.inTurn || r.Kind == apicall.Status)) // so is a GET among PATCHes
 	r.pass.End(fromTheStore(status) && !query.Has("dryRun"))
 	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)

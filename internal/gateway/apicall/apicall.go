@@ -32,13 +32,16 @@ func (k Kind) String() string {
 type Call struct {
 	Kind      Kind
 	Namespace string
-	OfNodes   bool // it is for Nodes, or for one's status
+	OfNodes   bool   // it is for Nodes, or for one's status
+	OfPods    bool   // likewise
+	Name      string // of its object, or empty
 }
 
 // Of sorts a request. It agrees with kube-apiserver's RequestInfo, and allocates nothing for a Lease or an Event.
 func Of(method, path, query string) Call {
 	t := parse(path)
-	call := Call{Namespace: t.namespace, OfNodes: t.resource == "nodes" && t.group == "" && t.verb != "proxy" && (t.subresource == "" || t.subresource == "status")}
+	ofCore := t.group == "" && t.verb != "proxy" && (t.subresource == "" || t.subresource == "status")
+	call := Call{Namespace: t.namespace, OfNodes: ofCore && t.resource == "nodes", OfPods: ofCore && t.resource == "pods", Name: t.name}
 	reads := method == http.MethodGet
 	writes := method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
 	switch {

@@ -48,8 +48,8 @@ func TestRequestsAreSortedAsTheAPIServerSortsThem(t *testing.T) {
 				one("/events", "/leases", "/pods", "/nodes", "/status", ""), one("", "/a", "/events"), one("", "", "/proxy/events", "/status"), one("", "/"),
 			}, "")}
 			info, err := theirs.NewRequestInfo(&http.Request{Method: method, URL: u})
-			ofNodes := info.APIGroup == "" && info.Resource == "nodes" && (info.Subresource == "" || info.Subresource == "status") && info.Verb != "proxy"
-			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace, ofNodes}); err == nil && got != want {
+			ofCore := info.APIGroup == "" && (info.Subresource == "" || info.Subresource == "status") && info.Verb != "proxy"
+			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace, ofCore && info.Resource == "nodes", ofCore && info.Resource == "pods", info.Name}); err == nil && got != want {
 				t.Fatalf("%s %s is %v, want %v", method, u, got, want)
 			}
 		}
