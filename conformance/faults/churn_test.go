@@ -289,7 +289,7 @@ func TestBackupBesideARebuild(t *testing.T) {
 // What an earlier build stored, and its backup, must open with their history.
 func TestFilesOfAnEarlierBuildOpen(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.ThirdRelease, harness.LastRelease} {
+	for _, release := range harness.Releases {
 		t.Run(release, func(t *testing.T) { openFilesOf(t, harness.Release(t, release)) })
 	}
 }

@@ -440,7 +440,7 @@ func TestMachinesAreRestored(t *testing.T) {
 }
 
 func TestMachinesAreUpgraded(t *testing.T) {
-	y := newYard(t, harness.Release(t, harness.LastRelease), "[{name: leases, replicas: 5}, events]")
+	y := newYard(t, harness.Release(t, harness.RollingRelease), "[{name: leases, replicas: 5}, events]")
 	y.load("leases", "/registry/leases/", workload.Options{})
 	y.load("events", "/registry/events/", workload.Options{})
 	time.Sleep(10 * time.Second)
@@ -448,7 +448,7 @@ func TestMachinesAreUpgraded(t *testing.T) {
 		y.install(m, y.Executable)
 	}
 	y.note("upgrade")
-	y.run(y.admin("restart", "--together")...)
+	y.run(y.admin("restart")...)
 	for _, m := range y.machines {
 		y.ready()
 		y.shutDown(m)

@@ -234,15 +234,11 @@ func TestAnUpgradeFoundsTheCatalogWithoutADeadMachine(t *testing.T) {
 	put(t, client, leaseKey, "saved")
 	u.stop("c")
 	u.install(u.Executable, "a", "b")
-	u.change("restart", "--together")
-	for _, name := range []string{"a", "b"} {
-		refused(t, u.Cluster, "until every supervisor runs this release", "apply", "--config", u.ConfigFile)
-		u.stop(name)
-		u.startInstalled(name)
-		u.waitUntil("the shards to commit", func() bool {
-			return !slices.ContainsFunc(u.statusOn(name).Shards, func(s adminapi.ShardStatus) bool { return !s.Committing })
-		})
-	}
+	u.stopEach([]string{"a", "b"})
+	u.startInstalled("a", "b")
+	u.waitUntil("the shards to commit", func() bool {
+		return !slices.ContainsFunc(u.statusOn("a").Shards, func(s adminapi.ShardStatus) bool { return !s.Committing })
+	})
 	u.add("d")
 	u.change("replace-machine", "c", "d")
 	u.waitReady()

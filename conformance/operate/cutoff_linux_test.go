@@ -12,7 +12,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/tenure"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
@@ -28,21 +27,6 @@ func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	expectHiddenFor(8 * time.Second)
 	f.hosts[router.Machine.Name].Signal(syscall.SIGCONT)
 	expectHiddenFor(5 * time.Second)
-}
-
-func TestARemovedMachineOfTheLastReleaseThatReachesNoOther(t *testing.T) {
-	t.Parallel()
-	u := startUpgradeOf(t, harness.Release(t, harness.RollingRelease), "shards: [default]\n")
-	_, _, others := u.firstRouter()
-	u.install(u.Executable, others...)
-	u.change("restart")
-	u.waitReady()
-	client := u.denyBehindFirstRouter()
-	var served error
-	for woke := time.Now(); served == nil && time.Since(woke) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
-		served = checkHidden(t, client)
-	}
-	knownbug.Shows(t, "a cut-off router of an earlier release keeps its rules", served)
 }
 
 // denyBehindFirstRouter cuts that router's machine off, replaces it, and denies a key. It returns a client of the router.

@@ -384,7 +384,7 @@ func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
 // An earlier release's snapshot may lack what this one works out from that release's log. Replicas that then differed would stop serving.
 func TestReplicasOfAnEarlierReleaseAreAlikeWhereverTheirSnapshotsEnd(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.ThirdRelease, harness.LastRelease} {
+	for _, release := range harness.Releases {
 		t.Run(release, func(t *testing.T) {
 			layout := "shards: [{name: events, stripes: 2}]"
 			if release == harness.FirstRelease {

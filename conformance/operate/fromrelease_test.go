@@ -8,12 +8,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -36,6 +36,10 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 	roll(this, "a")
 	refused(t, u.Cluster, "install the new program on every machine", "finalize", "--config", u.ConfigFile)
 	roll(this, "b", "c")
+	rolled := map[string]time.Duration{}
+	for name, load := range loads {
+		rolled[name] = load.Now()
+	}
 	backup := filepath.Join(t.TempDir(), "backup")
 	u.change("backup", backup)
 
@@ -55,7 +59,11 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 	refused(t, u.Cluster, "put the newer program back", "restart", "--config", u.ConfigFile)
 	u.install(this, "b")
 	u.restartSupervisors(upgraded...) // so that each replays entries of both versions
-	u.judge(loads)
+	for name, h := range u.judge(loads) {
+		if service := h.Service(0, rolled[name]); len(service.Failed) > 0 || service.Writes == 0 {
+			t.Errorf("in the first roll, the writes of %s fared so: %+v", name, service)
+		}
+	}
 	u.change("check")
 
 	logs, err := filepath.Glob(filepath.Join(u.Dir, "*", "logs", "*"))
@@ -69,12 +77,12 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesBackupRestoresWithARuleThatLooksLikeAPattern(t *testing.T) {
+func TestAnEarlierReleasesBackupRestoresWithARuleThatLooksLikeAPattern(t *testing.T) {
 	t.Parallel()
 	const prefix = "/vault/{prod}/"
 	c := harness.New(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]\nadmission: {rules: [{prefix: '" + prefix + "', deny: true}]}"})
 	backup := filepath.Join(t.TempDir(), "backup")
-	c.Executable = harness.Release(t, harness.RollingRelease)
+	c.Executable = harness.Release(t, harness.Version9Release)
 	c.Up()
 	run(t, c, "backup", backup, "--dir", c.Dir)
 	c.Stop()
@@ -88,37 +96,19 @@ func TestTheLastReleasesBackupRestoresWithARuleThatLooksLikeAPattern(t *testing.
 	}
 }
 
-func TestAnExtractFromAfterFinalizingHasTheNewVersion(t *testing.T) {
+// The releases before these had no archives. TestFilesOfAnEarlierBuildOpen has the directories and backups of all.
+func TestEarlierReleasesDirectoriesBackupsAndArchivesOpenWhole(t *testing.T) {
 	t.Parallel()
-	config, archive := fmt.Sprintf(archivedLayout, 1), filepath.Join(t.TempDir(), "archive")
-	c := harness.New(t, harness.Options{Config: config})
-	this := c.Executable
-	c.Executable = harness.Release(t, harness.RollingRelease)
-	c.Up()
-	c.Stop()
-	c.Executable = this
-	c.Up()
-	c.Follow(archive)
-	before := c.AwaitArchived(archive)
-	c.AwaitArchived(archive)
-	run(t, c, "finalize", "--dir", c.Dir)
-	c.AwaitArchived(archive)
-	after := c.AwaitArchived(archive)
-	c.AwaitArchived(archive)
-	for moment, want := range map[string]version.Number{before: version.Oldest, after: version.Newest} {
-		restoreMoment(t, c, config, archive, "--time", moment).WaitFor(fmt.Sprint("version ", want), func(s adminapi.Status) bool { return s.ClusterVersion == want })
-	}
-}
-
-func TestTheLastReleasesDirectoriesBackupsAndArchivesOpenWhole(t *testing.T) {
-	t.Parallel()
-	for _, stripes := range []int{1, 2} {
-		t.Run(fmt.Sprint(stripes, " stripes"), func(t *testing.T) {
+	for _, from := range []struct {
+		release string
+		stripes int
+	}{{harness.Version9Release, 1}, {harness.Version9Release, 2}, {harness.RollingRelease, 1}, {harness.RollingRelease, 2}} {
+		t.Run(fmt.Sprint(from.release, " with ", from.stripes, " stripes"), func(t *testing.T) {
 			t.Parallel()
-			config := fmt.Sprintf(archivedLayout, stripes)
+			config := fmt.Sprintf(archivedLayout, from.stripes)
 			c := harness.New(t, harness.Options{Config: config})
 			this := c.Executable
-			c.Executable = harness.Release(t, harness.RollingRelease)
+			c.Executable = harness.Release(t, from.release)
 			c.Up()
 			archive, backup, dice := filepath.Join(t.TempDir(), "archive"), filepath.Join(t.TempDir(), "backup"), rand.New(rand.NewPCG(1, 2))
 			lease, err := c.Client("a").Grant(patient(t), 3600)
@@ -154,8 +144,14 @@ func TestTheLastReleasesDirectoriesBackupsAndArchivesOpenWhole(t *testing.T) {
 			later, _ := archiveWrites()
 			c.Stop()
 			run(t, c, "verify", backup)
-			expectKeys("the backup", harness.Start(t, harness.Options{Config: config, Args: []string{"--restore", backup}}), want)
-			expectKeys("the archive", restoreMoment(t, c, config, archive, "--time", moment), want)
+			expectRestored := func(what string, in *harness.Cluster) {
+				expectKeys(what, in, want)
+				if s := in.WaitReady(); !isNewest(s) {
+					t.Errorf("%s is restored at cluster version %d", what, s.ClusterVersion)
+				}
+			}
+			expectRestored("the backup", harness.Start(t, harness.Options{Config: config, Args: []string{"--restore", backup}}))
+			expectRestored("the archive", restoreMoment(t, c, config, archive, "--time", moment))
 			sameKeys(t, "the archive that this build went on with", archivedKeys(t, c, archive, "/a/"), later)
 		})
 	}

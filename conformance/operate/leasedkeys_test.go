@@ -14,7 +14,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const (
@@ -35,9 +34,9 @@ func TestAClientThatMayNotDeleteMovesNoKeyToALease(t *testing.T) {
 	}
 }
 
-func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
+func TestAClientThatMayNotDeleteCreatesLeasedKeysAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	g := gateBeforeFinalize(t)
+	g := gateFromBeforeGuards(t)
 	expectGuardedPuts(t, g)
 
 	alice := g.client(credentials(t, g.certs, "client-alice"))
@@ -53,9 +52,9 @@ func TestAClientThatMayNotDeleteCreatesLeasedKeysBeforeFinalize(t *testing.T) {
 	}
 }
 
-func TestAClientThatMayNotDeleteMovesNoNewKeyBeforeFinalize(t *testing.T) {
+func TestAClientThatMayNotDeleteMovesNoNewKeyAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
-	g := gateBeforeFinalize(t)
+	g := gateFromBeforeGuards(t)
 	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
 	lease, err := alice.Grant(patient(t), 600)
 	check(t, err)
@@ -64,28 +63,27 @@ func TestAClientThatMayNotDeleteMovesNoNewKeyBeforeFinalize(t *testing.T) {
 	defer writing.Wait()
 	defer stop()
 	writing.Go(func() {
-		for ctx.Err() == nil { // if these fail, the bug does not show
+		for ctx.Err() == nil {
 			_, _ = owner.Delete(ctx, "/ledger/key")
 			_, _ = owner.Put(ctx, "/ledger/key", "paid")
 		}
 	})
-	var moved error
-	for try := 1; moved == nil && ctx.Err() == nil; try++ {
+	for try := range 500 {
 		switch r, err := alice.Put(patient(t), "/ledger/key", "", clientv3.WithLease(lease.ID), clientv3.WithPrevKV()); {
 		case errors.Is(err, rpctypes.ErrPermissionDenied):
 		case err != nil:
 			t.Fatal(err)
 		case r.PrevKv != nil && r.PrevKv.Lease == 0:
-			moved = fmt.Errorf("try %d put the key on the lease", try)
+			t.Fatalf("try %d put the key on the lease", try)
 		}
 	}
-	knownbug.Shows(t, "Before finalize, a client that may not delete can move a key to its lease as the key is written", moved)
 }
 
-func gateBeforeFinalize(t *testing.T) gate {
+// gateFromBeforeGuards runs this build on the data of a release whose shards could not guard a put, and does not finalize.
+func gateFromBeforeGuards(t *testing.T) gate {
 	cluster := harness.New(t, harness.Options{Config: small})
 	this := cluster.Executable
-	cluster.Executable = harness.Release(t, harness.RollingRelease)
+	cluster.Executable = harness.Release(t, harness.Version9Release)
 	g := foundGateIn(t, cluster, guardedShards, aliceMayOnlyAdd)
 	g.stop("a")
 	cluster.Executable = this

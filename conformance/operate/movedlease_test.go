@@ -16,7 +16,7 @@ func TestAClientThatMayNotDeleteShortensNoKeysLife(t *testing.T) {
 
 func TestAClientThatMayNotDeleteShortensNoKeysLifeBeforeFinalize(t *testing.T) {
 	t.Parallel()
-	expectNoLifeShortened(t, gateBeforeFinalize(t))
+	expectNoLifeShortened(t, gateFromBeforeGuards(t))
 }
 
 func expectNoLifeShortened(t *testing.T, g gate) {

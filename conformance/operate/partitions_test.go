@@ -1,14 +1,10 @@
 package operate
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -149,32 +145,10 @@ func TestAPartitionedClusterIsRefusedAndLeftAlone(t *testing.T) {
 	before := contents()
 	refused(t, c, partitionsRefused, "plan", file)
 	refused(t, c, partitionsRefused, c.UpArgs()...)
-	refused(t, c, partitionsRefused, "restart", "--together", "--dir", c.Dir)
+	refused(t, c, partitionsRefused, "restart", "--dir", c.Dir)
 	if after := contents(); !maps.Equal(after, before) {
 		t.Errorf("the directory has changed, and has %q", slices.Sorted(maps.Keys(after)))
 	}
-}
-
-// The operator has edited the cluster file, and the machine still runs partitions.
-func TestRestartStopsNothingOfAPartitionedCluster(t *testing.T) {
-	t.Parallel()
-	c := harness.New(t, harness.Options{})
-	old := withPartitions(t, c)
-	supervisor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodGet && r.URL.Path == "/catalog" {
-			http.NotFound(w, r)
-			return
-		}
-		if r.Method != http.MethodGet || r.URL.Path != "/cluster" {
-			t.Errorf("the supervisor was asked to %s %s", r.Method, r.URL)
-		}
-		_ = json.NewEncoder(w).Encode(map[string]string{"text": old})
-	}))
-	defer supervisor.Close()
-	file := filepath.Join(t.TempDir(), "cluster.yaml")
-	layout := strings.Replace(withoutPartitions(t, 2), "port: 15800", fmt.Sprint("port: ", c.Port), 1)
-	write(t, file, fmt.Sprintf("%splacement: {host/local: 'local:%d'}\n", layout, supervisor.Listener.Addr().(*net.TCPAddr).Port))
-	refused(t, c, partitionsRefused, "restart", "--together", "--config", file)
 }
 
 // `partitions: 1` never divided a shard, so such a directory is like any other.

@@ -1,13 +1,15 @@
 package operate
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -61,16 +63,7 @@ func TestARecoveryKeepsTheClusterVersionThoughTheCatalogMissedFinalizeToo(t *tes
 	u.Executable = next
 	u.recoverOnC("--catalog")
 	u.recoverOnC("--shard", "default")
-	var undone error
-	switch got := u.waitReady().ClusterVersion; got {
-	case harness.NextVersion:
-	case version.Newest:
-		undone = fmt.Errorf("the cluster version is %d again", got)
-	default:
-		t.Fatalf("the cluster version is %d", got)
-	}
-	knownbug.Shows(t, "a recovery undoes finalize if the catalog and every survivor have missed it", undone)
-	u.change("finalize")
+	u.waitReady()
 	u.expectVersion(harness.NextVersion)
 }
 
@@ -86,4 +79,84 @@ func TestAShardThatBeginsEmptyHasTheClusterVersionAtOnce(t *testing.T) {
 	if got := f.waitReady().ClusterVersion; got != version.Newest {
 		t.Errorf("the cluster version is %d", got)
 	}
+}
+
+// loseGroupOn stops two machines, and starts them again without their replicas of one Raft group.
+func (u upgrade) loseGroupOn(group string, machines ...string) {
+	u.stopEach(machines)
+	for _, r := range u.file().Shard(group).Replicas {
+		if slices.Contains(machines, r.Machine.Name) {
+			check(u.t, os.RemoveAll(filepath.Join(u.Dir, r.Machine.Name, "data", r.ID)))
+		}
+	}
+	u.startInstalled(machines...)
+	u.awaitReplicasOn(machines...)
+}
+
+func TestARecoveryDuringAnUpgradeRefusesAnOlderBuildAndThenRaisesEveryGroup(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.RollingRelease), "shards: [{name: default, stripes: 2}]\nlanes: [{name: main, unified: true, routers: 1}]\n")
+	put(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+	u.change("check") // so that every replica has it
+	u.install(u.Executable, "a", "b")
+	u.loseGroupOn("default-s0", "a", "b")
+	refused(t, u.Cluster, "the supervisor on c runs", "recover", "--shard", "default", "--accept-data-loss", "--config", u.ConfigFile)
+
+	u.install(u.Executable, "c")
+	u.stop("c")
+	u.startInstalled("c")
+	u.awaitReplicasOn("c")
+	u.change("recover", "--shard", "default", "--accept-data-loss")
+	expect(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+	u.expectVersion(version.Newest)
+}
+
+func TestARecoveredStripeWaitsForItsOrderingGroupToHaveTheNewestVersion(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.RollingRelease), "shards: [{name: default, stripes: 2}]\nlanes: [{name: main, unified: true, routers: 1}]\n")
+	u.install(u.Executable, upgraded...)
+	u.stopAllAndStart()
+	u.loseGroupOn("default-s0", "a", "b")
+	signalOrder := func(sig syscall.Signal) {
+		for _, name := range upgraded {
+			for _, r := range harness.Shard(u.statusOn(name), "default").Order {
+				if r.PID != 0 {
+					check(t, syscall.Kill(r.PID, sig))
+				}
+			}
+		}
+	}
+	survivor := u.file().Shard("default-s0").Replicas[slices.IndexFunc(u.file().Shard("default-s0").Replicas, func(r *topology.Replica) bool { return r.Machine.Name == "c" })]
+	signalOrder(syscall.SIGSTOP)
+	u.change("recover", "--shard", "default-s0", "--from", survivor.ID, "--accept-data-loss")
+	signalOrder(syscall.SIGCONT)
+	u.waitUntil("the ordering group to commit", func() bool { return u.admin().DescribeShard(t.Context(), u.file().Shard("default")).Committing })
+	time.Sleep(2 * time.Second) // in which the stripe would rejoin
+	if !u.ownStatus(survivor).AwaitsOrder {
+		t.Error("the stripe has rejoined under the older version's rules")
+	}
+	u.change("recover", "--shard", "default", "--accept-data-loss")
+	u.waitReady()
+	u.expectVersion(version.Newest)
+}
+
+func TestARestoreRefusesWhileAnOlderBuildAnswers(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.RollingRelease), "shards: [default]\n")
+	put(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+	backup := filepath.Join(t.TempDir(), "backup")
+	u.change("backup", backup)
+	u.wipe(upgraded...)
+	this := u.Executable
+	u.Executable = harness.Release(t, harness.RollingRelease)
+	u.start("c", "--restore", backup)
+	u.Executable = this
+	refused(t, u.Cluster, "nothing was restored, since c runs", u.args("a", "--restore", backup)...)
+
+	u.wipe("c")
+	for _, name := range upgraded {
+		u.start(name, "--restore", backup)
+	}
+	expect(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+	u.expectVersion(version.Newest)
 }

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/keyspace.git/conformance/faults/history"
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -60,7 +61,8 @@ func (u upgrade) record(shard string, o workload.Options) *workload.Run {
 	return load
 }
 
-func (u upgrade) judge(loads map[string]*workload.Run) {
+func (u upgrade) judge(loads map[string]*workload.Run) map[string]*history.History {
+	histories := map[string]*history.History{}
 	for name, load := range loads {
 		h, err := load.Finish()
 		check(u.t, err)
@@ -68,7 +70,9 @@ func (u upgrade) judge(loads map[string]*workload.Run) {
 		for _, broken := range h.Check() {
 			u.t.Error(name, broken)
 		}
+		histories[name] = h
 	}
+	return histories
 }
 
 const rollingLayout = "shards: [leases, {name: events, stripes: 2}, {name: default, replicas: 1}]\nlanes: [{name: main, shards: [leases, events, default], unified: true, routers: 2}]\n"

@@ -10,7 +10,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestFirstStripesKeepTheOrderOfAnEarlierTxnsEvents(t *testing.T) {
@@ -99,15 +98,10 @@ func TestStripesThatChangeDuringAnUpgradeKeepAnEarlierTxnsEvents(t *testing.T) {
 	first, want := shuffledTxns(t, u.Dial(nil, endpoints...), 2)
 	u.wantStripes(3)
 	u.change("apply")
-	var reordered error
 	for _, endpoint := range endpoints {
 		got := eventsFrom(t, u.Dial(nil, endpoint), first, len(want))
-		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
-			t.Fatalf("the events are %q, and they were %q", got, want)
-		}
 		if !slices.Equal(got, want) {
-			reordered = fmt.Errorf("%s has them in another order", endpoint)
+			t.Errorf("the events at %s are %q, and they were %q", endpoint, got, want)
 		}
 	}
-	knownbug.Shows(t, "Until finalize, a change of stripes can reorder an earlier Txn's events", reordered)
 }

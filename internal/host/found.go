@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // foundingMark is present from before the first replica is founded until
@@ -158,6 +159,9 @@ func (l *Local) checkUnfounded(ctx context.Context, o *MachineOptions) error {
 	all := l.ask(ctx, addressesOf(slices.Concat(stores, sample(l.cluster.Machines, 2*(mostSeeds-len(stores))))), &catalog.State{})
 	var others, alike int
 	for _, m := range l.cluster.Machines {
+		if runs := all[m.AdminAddress].Build; o.Layout != "" && runs.Protocol != 0 && runs.Protocol < version.Newest {
+			return fmt.Errorf("nothing was restored, since %s runs %s, and a restore puts cluster version %d in force: stop `keyspace host` there, or upgrade it", m.Name, runs.Name(), version.Newest)
+		}
 		isStore := slices.Contains(stores, m)
 		if isStore && !l.runs(m) {
 			others++

@@ -17,7 +17,6 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/clerk"
 	"example.com/keyspace.git/internal/wire/trust"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // newLocal takes over a directory. It returns what last ran there, or nil.
@@ -96,9 +95,6 @@ func (l *Local) prepare(before *site, founder Founder, restores bool) (err error
 func (s *site) foundCatalog(store *clerk.Store, removed []string) error {
 	state, err := controller.Founding(s.cluster, string(s.Source), slices.Max(s.epochs()), removed)
 	s.Removed, state.Caps = state.Removed, s.dir.savedCaps()
-	if s.Source == fromInit { // see replica.FoundNewest
-		state.Finalized = version.Newest
-	}
 	store.Reset(state)
 	rebooted := func(r *topology.Replica) bool { return !s.ranSinceBoot(r.Process()) }
 	if s.Source == fromEarlier && (store.Witnessed() || slices.ContainsFunc(s.ownReplicas(), rebooted)) {

@@ -13,7 +13,6 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // stateWithin bounds the wait for a backup to begin.
@@ -36,8 +35,6 @@ func Summarize(s state.Stats) StateSummary {
 type Mark struct {
 	History uint64 `json:"history"`
 	Index   uint64 `json:"index"`
-	// ClusterVersion is the one in force. A leader of version 9 does not say.
-	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 	// Revision, unless it is 0, is one at which the state must be readable.
 	Revision int64 `json:"-"`
 }
@@ -57,7 +54,7 @@ func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 			return errors.New("this replica does not lead")
 		}
 		s := c.status()
-		return json.NewEncoder(w).Encode(Mark{History: s.History, Index: s.Applied, ClusterVersion: s.ClusterVersion})
+		return json.NewEncoder(w).Encode(Mark{History: s.History, Index: s.Applied})
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}

@@ -9,7 +9,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
@@ -26,7 +25,7 @@ func FoundNewest(cluster *topology.Cluster, id, dataDir string) error {
 	if err := Found(cluster, id, dataDir); err != nil {
 		return err
 	}
-	return RequireVersion(cluster, id, dataDir, version.Newest)
+	return RequireNewest(cluster, id, dataDir)
 }
 
 func writeEmpty(group *topology.Shard) func(io.Writer) error {

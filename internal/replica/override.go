@@ -84,17 +84,15 @@ func (p *process) sureIn(epoch uint64) int64 {
 	return 0
 }
 
-// override makes a handler for an order that takes an epoch, and perhaps the cluster version in which that begins. It runs under the core's lock.
+// override makes a handler for an order that takes an epoch, which begins in the newest cluster version. The order runs under the core's lock.
 func (p *process) override(order func(c *core, epoch uint64) error) http.HandlerFunc {
 	return p.verb(func(c *core, r *http.Request) error {
 		epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
 		if err != nil {
 			return fmt.Errorf("epoch: %w", err)
 		}
-		if n, err := strconv.ParseUint(r.FormValue("version"), 10, 64); err == nil { // a command of the last release sends none
-			if err := c.versions.require(min(version.Number(n), version.Newest)); err != nil {
-				return err
-			}
+		if err := c.versions.raise(version.Newest); err != nil {
+			return err
 		}
 		c.drive(func(*consensus.Node) { err = order(c, epoch) })
 		return err

@@ -215,7 +215,7 @@ func (s *stripe) reportLoop() {
 			report.Everywhere = all.Logged
 		}
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
-		if store := s.store.Load(); reply.Code == shardapi.ClaimWanted && store.Progress() != nil {
+		if store := s.store.Load(); reply.Code == shardapi.ClaimWanted && store.Progress() != nil && s.orderHasVersion() {
 			reply = s.order.Do(s.ctx, shardapi.OpReport, store.Claim().Append(nil), ticket)
 		}
 		s.disowned.Store(reply.Code == shardapi.StripeAway)
@@ -229,6 +229,16 @@ func (s *stripe) reportLoop() {
 			s.reportAgain()
 		}
 	}
+}
+
+// orderHasVersion reports whether the ordering group runs by this stripe's cluster version, or a later one.
+// A recovery raises the stripe's, and its claim must be judged by those rules.
+func (s *stripe) orderHasVersion() bool {
+	ctx, cancel := context.WithTimeout(s.ctx, shardapi.ResendWithin)
+	defer cancel()
+	reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpEditions})
+	order, err := shardapi.ParseEditions(reply.Body)
+	return reply.Code == shardapi.OK && err == nil && order.Version >= s.versions.least()
 }
 
 // passOn gives the followers the answer to a report, so that they need not ask the ordering group.

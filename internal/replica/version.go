@@ -36,10 +36,18 @@ func (g *versionGate) require(n version.Number) error {
 	if n > g.least() {
 		err = g.log.Require(n)
 	}
-	if max(n, g.least()) > version.Oldest { // a peer's mileages may have raised the log before the state
+	if max(n, g.least()) > version.Oldest {
 		g.shut()
 	}
 	return err
+}
+
+// raise is require for an operator's order, which must not shut out a build that is in use.
+func (g *versionGate) raise(n version.Number) error {
+	if n > g.least() && g.older.Load() > 0 {
+		return errors.New("an older build is still connected")
+	}
+	return g.require(n)
 }
 
 // check passes if a connection of a version may be used.
@@ -71,16 +79,13 @@ func (g *versionGate) stamp(entry []byte, inForce version.Number) []byte {
 	return entry
 }
 
-// RequireVersion has the first leader of a replica that was just founded put a version in force.
-func RequireVersion(cluster *topology.Cluster, id, dataDir string, n version.Number) error {
-	if n <= version.Oldest {
-		return nil
-	}
+// RequireNewest has the first leader of a replica that was just founded put the newest version in force.
+func RequireNewest(cluster *topology.Cluster, id, dataDir string) error {
 	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, cluster.Replica(id)), WillReadSnapshot: true})
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Require(n), log.Close())
+	return errors.Join(log.Require(version.Newest), log.Close())
 }
 
 // raiseVersion serves POST /version?to=N, which has a leader put a version in force. It may be repeated, and a late one does nothing.
@@ -95,11 +100,9 @@ func raiseVersion(c *core, r *http.Request) error {
 		return nil
 	case c.status().Role != RoleLeader:
 		return errNotLeader
-	case c.versions.older.Load() > 0:
-		return fmt.Errorf("an older build is still connected to %s", c.ID)
 	}
-	if err := c.versions.require(to); err != nil {
-		return err
+	if err := c.versions.raise(to); err != nil {
+		return fmt.Errorf("%s: %w", c.ID, err)
 	}
 	return awaitStep(r.Context(), inForce)
 }

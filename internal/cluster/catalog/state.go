@@ -10,7 +10,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/quota"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A State is one revision of the catalog. It is never changed once it has been proposed.
@@ -38,9 +37,6 @@ type State struct {
 	Removed   []string `json:"removed,omitempty"`
 	// Renumbered machines have a new address. The box at the old one may still run, so their replicas wait until every peer knows.
 	Renumbered []string `json:"renumbered,omitempty"`
-
-	// Finalized is a cluster version that has been in force in every group, or 0. It is for a recovery whose survivors have all missed that.
-	Finalized version.Number `json:"finalized,omitempty"`
 
 	Caps    quota.Ledger `json:"caps,omitempty"`
 	Healing Healing      `json:"healing,omitzero"`
@@ -140,8 +136,6 @@ type Request struct {
 	Cap *quota.Cap `json:"cap,omitempty"`
 	// Brake is likewise set or released.
 	Brake *Brake `json:"brake,omitempty"`
-	// Finalized is likewise raised.
-	Finalized version.Number `json:"finalized,omitempty"`
 	// Revert, Reseat and Recall are no operations either. Only a recovery needs them.
 	Revert *Reversion      `json:"revert,omitempty"`
 	Reseat *Reseating      `json:"reseat,omitempty"`

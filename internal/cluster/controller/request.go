@@ -24,11 +24,6 @@ func Grant(state *catalog.State, file *topology.Cluster, request catalog.Request
 		return next, err
 	case request.Brake != nil:
 		return next, setBrake(&next.Healing, file, *request.Brake, now)
-	case request.Finalized > state.Finalized:
-		next.Finalized = request.Finalized
-		return next, nil
-	case request.Finalized != 0:
-		return nil, nil
 	case request.Revert != nil:
 		return revert(next, file, *request.Revert)
 	case request.Reseat != nil:

@@ -18,7 +18,6 @@ import (
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 const segmentEvery, retryAfter = time.Second, 250 * time.Millisecond
@@ -44,7 +43,6 @@ type chainEnd struct {
 	segment
 	basis        basis
 	moment       state.Moment
-	version      version.Number
 	dictionaries map[int][]packing.ID // by group; nil if the segment is an earlier follower's
 }
 
@@ -128,8 +126,7 @@ func (s *shardFollower) extend(ctx context.Context, v *view) error {
 	gates := shardapi.MoveState{Load: moment.Gates.Load, Fences: moment.Gates.Fences}.AppendGates([]byte(moment.Owned))
 	next := chainEnd{
 		segment: segment{shard: s.name, at: max(stampNow(), s.chain.at+1), revision: moment.Revision}, moment: moment, dictionaries: map[int][]packing.ID{},
-		version: mark.ClusterVersion,
-		basis:   basis{mark.History, moment.Epoch, len(shard.Stripes), v.client.Cluster.Ownership(shard).Append(nil), gates, v.LeftOut},
+		basis: basis{mark.History, moment.Epoch, len(shard.Stripes), v.client.Cluster.Ownership(shard).Append(nil), gates, v.LeftOut},
 	}
 	if s.chain.revision > 0 && !reflect.DeepEqual(next.basis, s.chain.basis) {
 		s.breakChain("the shard has been restored or recovered, or other keys are in it")
@@ -165,7 +162,7 @@ func (s *shardFollower) extend(ctx context.Context, v *view) error {
 
 // writeSegment also fills next's dictionaries.
 func (s *shardFollower) writeSegment(ctx context.Context, w io.Writer, v *view, last, next chainEnd) error {
-	encoded, err := json.Marshal(head{File: next.file(), Setting: v.since, Copy: s.copies.lastAt, Alone: last.dictionaries == nil, Basis: next.basis, ClusterVersion: next.version})
+	encoded, err := json.Marshal(head{File: next.file(), Setting: v.since, Copy: s.copies.lastAt, Alone: last.dictionaries == nil, Basis: next.basis})
 	err = cmp.Or(err, codec.WriteChunk(w, encoded), codec.WriteChunk(w, next.moment.AppendAfter(nil, last.moment)))
 	shard := v.client.Cluster.Shard(s.name)
 	groups := append([]*topology.Shard{shard}, shard.Stripes...)

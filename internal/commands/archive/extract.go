@@ -49,7 +49,6 @@ func Extract(ctx context.Context, s Storage, w Wanted, dir string, progress io.W
 		}
 		var keys int64
 		err := c.replay(ctx, shard, p, func(r *replay) error {
-			draft.ClusterVersion = max(draft.ClusterVersion, r.head.ClusterVersion)
 			for i, store := range r.stores {
 				if err := draft.Add(r.copy[i], store); err != nil {
 					return err

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"example.com/keyspace.git/internal/wire/codec"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A segment's file is an s2 stream of chunks (package codec): its head as JSON, its state.Moment,
@@ -20,8 +19,6 @@ type head struct {
 	// Alone says that it does not lean on earlier segments for TTL leases or dictionaries. A full copy follows only such a one.
 	Alone bool  `json:"alone"`
 	Basis basis `json:"basis"`
-
-	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 }
 
 // A basis is what stays the same along a chain.

@@ -24,7 +24,6 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Format is the version of a backup's layout.
@@ -46,8 +45,6 @@ type Manifest struct {
 	Gaps   []Gap     `json:"gaps,omitempty"`
 	// Removals has the machines whose certificates the cluster shut out.
 	Removals adminapi.Removals `json:"removals,omitempty"`
-	// ClusterVersion was in force, if the shards' files are from before that and have been brought up to date.
-	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 	// EndedLeases is only in earlier releases' backups.
 	EndedLeases []state.EndedLease `json:"ended_leases,omitempty"`
 }

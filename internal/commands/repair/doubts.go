@@ -20,7 +20,7 @@ func tellDoubts(ctx context.Context, client *adminapi.Client, chosen *topology.R
 	case group.Whole != nil:
 		say("keys that %s has changed or deleted after revision %d are in doubt until they are written again: "+
 			"their writes may have timed out, or have had earlier revisions", group.Name, before.Revision)
-	case client.Get(ctx, chosen.AdminAddress, "/unsure", &unsure) != nil || unsure.Epoch < epoch: // as before `finalize`
+	case client.Get(ctx, chosen.AdminAddress, "/unsure", &unsure) != nil || unsure.Epoch < epoch:
 		say("keys that were changed or deleted after revision %d are in doubt until they are written again: their writes may have timed out", before.Revision)
 	default:
 		if unsure.Last >= unsure.First {

@@ -12,7 +12,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
-	"example.com/keyspace.git/internal/replica/state"
 )
 
 // AsSwitched returns a shard with its spares for stripes, if any of those has taken over. The file says so only some seconds later.
@@ -90,7 +89,7 @@ func requestCallOff(ctx context.Context, client *adminapi.Client, shard string) 
 // The old stripes run until they have, so they can still fetch the last changes.
 func finishSwitch(ctx context.Context, client *adminapi.Client, shard *topology.Shard, acceptLoss bool, progress io.Writer) error {
 	if shard.Spares == nil || !leads(ctx, client, shard, func(s *replica.Status) bool {
-		return s.Edition == shard.Spares[0].Edition.Number && s.ClusterVersion >= state.RecoversMirrors
+		return s.Edition == shard.Spares[0].Edition.Number
 	}) {
 		return nil
 	}

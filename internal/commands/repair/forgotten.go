@@ -77,9 +77,6 @@ func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topol
 // vetSurvivors refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes cannot give it.
 func vetSurvivors(shard *topology.Shard, order *replica.Status, stripes []replica.Status) error {
 	for _, behind := range stripes {
-		if behind.Retired && behind.ClusterVersion < state.Unretires && order.Edition == shard.Edition.Number {
-			return fmt.Errorf("%s has handed its keys to new stripes, and %s has missed that: start a replica of %s that is more current, or restore a backup", behind.ID, order.ID, shard.Name)
-		}
 		if behind.ID != "" && lackDeleteAfter(stripes, max(order.Revision, behind.Revision)) {
 			return errDeleteForgotten(order.ID+" and "+behind.ID, shard, order.ID)
 		}

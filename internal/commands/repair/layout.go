@@ -22,6 +22,9 @@ import (
 
 // ByCatalog recovers a shard as the catalog has it, and returns the client that has that file.
 func ByCatalog(ctx context.Context, own *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (*adminapi.Client, error) {
+	if err := checkOneVersion(ctx, own.AsRunning(ctx)); err != nil {
+		return nil, err
+	}
 	latest := own.Catalog().Latest(ctx)
 	if latest.Leads {
 		if err := reseatMoved(ctx, own, latest.State, name, acceptLoss, progress); err != nil {

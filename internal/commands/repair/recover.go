@@ -13,7 +13,6 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/wire/version"
 )
 
 const (
@@ -106,6 +105,9 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 
+	if shard.Whole != nil {
+		raiseGroups(ctx, client, shard.Whole)
+	}
 	if err := force(ctx, client, shard.Replicas[best], statuses[best], epoch); err != nil {
 		return err
 	}
@@ -121,12 +123,8 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 // force makes a replica's log the shard's. One that has a gap refuses until it has dropped what follows that, and read its log again.
 func force(ctx context.Context, client *adminapi.Client, chosen *topology.Replica, status *replica.Status, epoch uint64) error {
 	const reopensWithin = time.Minute
-	inForce := status.ClusterVersion
-	if inForce < version.Newest { // it may have missed `finalize`
-		_, inForce = latestOfAll(ctx, client)
-	}
 	for began := time.Now(); ; time.Sleep(pollEvery) {
-		err := client.Post(ctx, chosen.AdminAddress, fmt.Sprintf("/force?epoch=%d&version=%d", epoch, inForce), nil, nil)
+		err := client.Post(ctx, chosen.AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil)
 		if err == nil || !status.Gap || time.Since(began) > reopensWithin || ctx.Err() != nil {
 			return err
 		}
@@ -138,31 +136,32 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	if !acceptLoss {
 		return fmt.Errorf("%w: the only replica of %s holds no data: to restart the shard with no keys, repeat with --accept-data-loss", errUnconfirmed, shard.Name)
 	}
+	if shard.Whole != nil {
+		raiseGroups(ctx, client, shard.Whole)
+	}
 	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
-	latest, inForce := latestOfAll(ctx, client)
-	epoch = max(epoch, latest+1)
-	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprintf("/begin-empty?epoch=%d&version=%d", epoch, inForce), nil, nil); err != nil {
+	epoch = max(epoch, latestEpoch(ctx, client)+1)
+	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/begin-empty?epoch=", epoch), nil, nil); err != nil {
 		return err
 	}
 	say("restarting %s with no keys", shard.Name)
 	return awaitRecovery(ctx, client, shard, say)
 }
 
-// latestOfAll returns the highest epoch and cluster version of any replica in the cluster that answers, or the catalog's version if that is higher.
-func latestOfAll(ctx context.Context, client *adminapi.Client) (epoch uint64, inForce version.Number) {
+// latestEpoch returns the highest of any replica in the cluster that answers.
+func latestEpoch(ctx context.Context, client *adminapi.Client) (epoch uint64) {
 	var asking sync.WaitGroup
 	groups := make([][]*replica.Status, len(client.Cluster.Shards))
 	for i, group := range client.Cluster.Shards {
 		asking.Go(func() { groups[i] = survey(ctx, client, group) })
 	}
-	inForce = client.Catalog().Latest(ctx).State.Finalized
 	asking.Wait()
 	for _, s := range slices.Concat(groups...) {
 		if s != nil {
-			epoch, inForce = max(epoch, s.Epoch), max(inForce, s.ClusterVersion)
+			epoch = max(epoch, s.Epoch)
 		}
 	}
-	return epoch, max(inForce, version.First)
+	return epoch
 }
 
 func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {

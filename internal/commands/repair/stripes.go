@@ -93,6 +93,7 @@ func awaitRejoining(ctx context.Context, client *adminapi.Client, shard *topolog
 		})
 		if claiming.Load() && leads(ctx, client, shard, always) {
 			workedAt = time.Now()
+			raiseGroups(ctx, client, shard)
 		}
 		if err == nil || ctx.Err() != nil || time.Since(workedAt) > patience {
 			return err

@@ -25,8 +25,9 @@ func TestAMomentAmidARevokeRestoresAtAVersionThatCanSettleIt(t *testing.T) {
 		_, err := snapshot.WriteTo(&saved)
 		snapshot.Close()
 		same(t, "error", err, nil)
-		got, err := PeekVersion(&saved)
+		restored, err := Restore(&saved)
 		same(t, "error", err, nil)
-		same(t, "version", got, want)
+		defer restored.Close()
+		same(t, "version", restored.Stats().Version, want)
 	}
 }
