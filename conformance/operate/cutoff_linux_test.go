@@ -29,6 +29,25 @@ func TestARemovedMachineThatReachesNoOtherServesNoDeniedKey(t *testing.T) {
 	expectHiddenFor(5 * time.Second)
 }
 
+func TestADenialWaitsForADroppedRouterThoughEveryProcessHasRestarted(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	router, _, others := f.firstRouter()
+	f.add("d")
+	f.stop(router.Machine.Name)
+	beforeDrop := time.Now()
+	f.change("replace-machine", router.Machine.Name, "d", "--force")
+	staying := slices.Concat(others, []string{"d"})
+	f.stopEach(staying)
+	f.startEach(staying)
+	f.waitReady()
+	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+	f.change("apply")
+	if waited := time.Since(beforeDrop); waited < tenure.Term {
+		t.Errorf("the denial was reported %v after the drop, when the router's rules could still hold", waited)
+	}
+}
+
 // denyBehindFirstRouter cuts that router's machine off, replaces it, and denies a key. It returns a client of the router.
 func (f *fleet) denyBehindFirstRouter() *clientv3.Client {
 	t := f.t

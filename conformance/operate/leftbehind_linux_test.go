@@ -80,7 +80,7 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 	}
 }
 
-// The last release does all but the final start of a.
+// A release with no catalog does all but the final start of each machine.
 func TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
@@ -102,13 +102,13 @@ func TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver(t *testing.T)
 	put(t, client, "key", "restored")
 	f.stop("a")
 
+	f.Executable = this
 	f.startFrom(abandoned, "b")
 	f.startFrom(abandoned, "c")
-	f.Executable = this
 	f.start("a")
 	time.Sleep(twoRoundsOfAsking)
 	f.expectFirstGeneration("a")
-	f.waitReady()
+	f.waitReadyOn("a", 1)
 	expect(t, client, "key", "restored")
 }
 

@@ -14,7 +14,7 @@ func TestAClientThatMayNotDeleteShortensNoKeysLife(t *testing.T) {
 	expectNoLifeShortened(t, foundGateOf(t, guardedShards, aliceMayOnlyAdd))
 }
 
-func TestAClientThatMayNotDeleteShortensNoKeysLifeBeforeFinalize(t *testing.T) {
+func TestAClientThatMayNotDeleteShortensNoKeysLifeAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	expectNoLifeShortened(t, gateFromBeforeGuards(t))
 }

@@ -3,6 +3,8 @@ package operate
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,6 +20,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // planWithTLS plans a, b and c, and issues their certificates.
@@ -143,12 +146,49 @@ func TestAReplaceShutsOutNoCertificateThatMachinesShare(t *testing.T) {
 		}
 	}
 	g.foundWithSpare()
+	g.awaitCertificatesRecorded()
 	g.stop("a")
-	run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
+	refused(t, g.Cluster, `also has a certificate named "shared": replace the authority`, g.asOperator("replace-machine", "a", "d", "--force")...)
 	g.stop("b") // so that every connection to it is new
 	g.start("b")
 	g.waitWhole()
 	g.everywhere(credentials(t, g.certs, "peer-shared"), true)
+}
+
+// awaitCertificatesRecorded waits until the catalog has the names in those of a, b and c.
+func (g gate) awaitCertificatesRecorded() {
+	admin, err := adminapi.OpenFile(g.ConfigFile, filepath.Join(g.certs, "admin-operator.crt"), filepath.Join(g.certs, "admin-operator.key"))
+	check(g.t, err)
+	defer admin.Close()
+	g.waitUntil("the certificates' names", func() bool { return len(admin.Catalog().Latest(g.t.Context()).State.Certificates) == 3 })
+}
+
+func TestARemovedMachineIsShutOutWhateverItsCertificateIsNamed(t *testing.T) {
+	t.Parallel()
+	for how, names := range map[string]struct{ format, pattern string }{"as the machine": {"%s", "?"}, "otherwise": {"Store %s", "Store *"}} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			g := planWithTLS(t)
+			g.edit("{dir: certs}", fmt.Sprintf("{dir: certs, peers: [%q]}", names.pattern))
+			authority, _, err := trust.OpenAuthority(g.certs)
+			check(t, err)
+			for _, name := range []string{"a", "b", "c", "d"} { // with no organizational unit
+				files := trust.Files(g.certs, trust.Peer, name)
+				subject := pkix.Name{CommonName: fmt.Sprintf(names.format, name)}
+				check(t, authority.Sign(files.Cert, files.Key, subject, []string{"127.0.0.1"}, x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth))
+			}
+			g.foundWithSpare()
+			if how == "otherwise" {
+				g.awaitCertificatesRecorded()
+			}
+			g.stopEach([]string{"a", "b", "c"}) // so that no supervisor that runs has heard from a
+			g.startEach([]string{"b", "c"})
+			run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
+			g.waitWhole()
+			g.everywhere(credentials(t, g.certs, "peer-a"), false)
+			g.everywhere(credentials(t, g.certs, "peer-d"), true)
+		})
+	}
 }
 
 func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {

@@ -109,11 +109,8 @@ func TestAMachineThatReturnsDoesNotUndoARecovery(t *testing.T) {
 			}
 			f.change("recover", "--catalog", "--accept-data-loss")
 			if killed {
-				command, admin, survivor := f.Spawn(append([]string{f.Executable}, args...)...), f.admin(), f.file().ReplicaOn("default-3", "c")
-				f.waitUntil("the log to be forced", func() bool {
-					var s replica.Status
-					return admin.Get(patient(t), survivor.AdminAddress, "/status", &s) == nil && s.Epoch > 0
-				})
+				command := f.Spawn(append([]string{f.Executable}, args...)...)
+				f.awaitForced(f.file().ReplicaOn("default-3", "c"))
 				_ = syscall.Kill(command.PID(), syscall.SIGKILL) // unless it has ended
 				_ = command.Wait()
 				f.waitUntil("the change to be called off", func() bool { return len(f.fileOn("c").Restriping()) == 0 })
@@ -132,6 +129,52 @@ func TestAMachineThatReturnsDoesNotUndoARecovery(t *testing.T) {
 			expect(t, client, "new", "v")
 		})
 	}
+}
+
+func (f *fleet) awaitForced(survivor *topology.Replica) {
+	admin := f.admin()
+	f.waitUntil("the log to be forced", func() bool {
+		var s replica.Status
+		return admin.Get(patient(f.t), survivor.AdminAddress, "/status", &s) == nil && s.Epoch > 0
+	})
+}
+
+// The same, but a returns before the controller has carried the calling off out. With c's, its replicas of the new stripes have a majority.
+func TestAMachineThatReturnsAmidARecoveryDoesNotUndoIt(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "{name: default, stripes: 1}")
+	put(t, client, "old", "v")
+	release := f.holdSwitch(client, 2)
+	f.change("check")
+	f.stop("c")
+	release()
+	f.waitUntil("the change to end", func() bool { return len(f.fileOn("a").Restriping()) == 0 })
+	f.leaveOnlyTheCopyOnC()
+	f.change("recover", "--catalog", "--accept-data-loss")
+
+	admin, survivor, stripes := f.admin(), f.file().ReplicaOn("default-3", "c"), f.fileOn("a").Default().Stripes
+	command := f.Spawn(f.Executable, "recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+	f.awaitForced(survivor)
+	resume := f.pauseSupervisors("b", "c")
+	f.waitUntil("the shard to commit", func() bool { return admin.DescribeShard(t.Context(), survivor.Shard).Committing })
+	_ = syscall.Kill(command.PID(), syscall.SIGKILL) // unless it has ended
+	_ = command.Wait()
+	release() // the alarm is in the recovered log
+	put(t, client, "new", "v")
+
+	f.start("a")
+	f.waitUntil("a new stripe to have a leader", func() bool {
+		tooLate := f.fileOn("b").Default().Spares == nil || f.fileOn("c").Default().Spares == nil // the controller was quicker than the pause
+		return tooLate || admin.DescribeShard(t.Context(), stripes[0]).Committing
+	})
+	time.Sleep(2 * time.Second) // in which that reports
+	if edition := f.ownStatus(survivor).Edition; edition != 0 {
+		t.Errorf("the recovered log has taken up edition %d of the stripes", edition)
+	}
+	resume()
+	f.waitReadyOn("c", 1)
+	expect(t, client, "old", "v")
+	expect(t, client, "new", "v")
 }
 
 // c misses a whole change of the stripes of pods, which runs on a.

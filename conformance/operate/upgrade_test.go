@@ -22,7 +22,7 @@ var upgraded = []string{"a", "b", "c"}
 
 func startUpgrade(t *testing.T, old string) upgrade { return startUpgradeOf(t, old, "") }
 
-func startUpgradeOf(t *testing.T, old, layout string, flags ...string) upgrade {
+func startUpgradeOf(t *testing.T, old, layout string) upgrade {
 	u := upgrade{newFleet(t), t.TempDir()}
 	u.edit(small, layout)
 	current := u.Executable
@@ -31,7 +31,7 @@ func startUpgradeOf(t *testing.T, old, layout string, flags ...string) upgrade {
 	u.install(old, upgraded...)
 	for _, name := range upgraded {
 		u.Executable = filepath.Join(u.programs, name)
-		u.start(name, append(flags, "--init")...)
+		u.start(name, "--init")
 	}
 	u.Executable = current
 	u.waitReady()

@@ -113,6 +113,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 		Dropped:     f.callers.Dropped(),
 		Served:      f.callers.Served(),
 		Lapsing:     f.callers.Lapsing(),
+		Young:       f.callers.IsYoung(),
 		OldProgram:  !sameFile(program, f.program),
 		OldSettings: NeedsRestart(started, latest, f.self),
 	}

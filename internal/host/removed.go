@@ -11,7 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// A machine that a command has dropped keeps its certificate. So its name goes into the catalog,
+// A machine that a command has dropped keeps its certificate. So its name, and any other that the certificate has, go into the catalog,
 // and each supervisor lists those names in a file that its processes read with their certificates.
 const removedFile = "removed-machines"
 

@@ -25,7 +25,15 @@ func FoundNewest(cluster *topology.Cluster, id, dataDir string) error {
 	if err := Found(cluster, id, dataDir); err != nil {
 		return err
 	}
-	return RequireNewest(cluster, id, dataDir)
+	return requireNewest(cluster, id, dataDir)
+}
+
+// FoundRestored is FoundFrom for a backup. Whatever that one's cluster version, its new epoch begins by the newest one's rules.
+func FoundRestored(cluster *topology.Cluster, id, dataDir string, epoch uint64, writeState func(io.Writer) error) error {
+	if err := FoundFrom(cluster, id, dataDir, epoch, writeState); err != nil {
+		return err
+	}
+	return requireNewest(cluster, id, dataDir)
 }
 
 func writeEmpty(group *topology.Shard) func(io.Writer) error {

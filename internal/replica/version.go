@@ -79,8 +79,8 @@ func (g *versionGate) stamp(entry []byte, inForce version.Number) []byte {
 	return entry
 }
 
-// RequireNewest has the first leader of a replica that was just founded put the newest version in force.
-func RequireNewest(cluster *topology.Cluster, id, dataDir string) error {
+// requireNewest has the first leader of a replica that was just founded put the newest version in force.
+func requireNewest(cluster *topology.Cluster, id, dataDir string) error {
 	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, cluster.Replica(id)), WillReadSnapshot: true})
 	if err != nil {
 		return err
@@ -104,5 +104,10 @@ func raiseVersion(c *core, r *http.Request) error {
 	if err := c.versions.raise(to); err != nil {
 		return fmt.Errorf("%s: %w", c.ID, err)
 	}
-	return awaitStep(r.Context(), inForce)
+	// Only this replica's log requires the version yet, so a leader that follows it must be asked again.
+	err = awaitStep(r.Context(), func() bool { return inForce() || c.status().Role != RoleLeader })
+	if err == nil && !inForce() {
+		return errNotLeader
+	}
+	return err
 }

@@ -11,7 +11,7 @@ The shard's log still decides between that and the switch, so a recovery that ne
 
 Rejected: dropping the new stripes from the file at once. If the command then died, and the real majority returned, the file would lack the stripes with the keys.
 
-**Left.** A replica that has switched can still be heard between the log's first leader and the controller's next step, if its machine returns just then. That is from reading.
+**Left.** A replica that has switched can still be heard between the log's first leader and the controller's next step, if its machine returns just then. That was from reading, and is closed below.
 
 **Test.** `TestAMachineThatReturnsDoesNotUndoARecovery`, which kills the command.
 

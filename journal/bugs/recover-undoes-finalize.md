@@ -32,3 +32,7 @@ A restored cluster's catalog, and that of `keyspace up`, begin with no version, 
 **Tests.** `TestARecoveryKeepsTheClusterVersionThoughEverySurvivorMissedFinalize` and `TestAShardThatBeginsEmptyHasTheClusterVersionAtOnce` failed without the fix.
 
 **Cost.** One revision of the catalog in `finalize`, and one field in it.
+
+## Closed
+
+A recovery now always takes [the newest version](../dropping-version-9.md), which this file had rejected. The limit above is gone, and so is the catalog's field.

@@ -35,6 +35,8 @@ type State struct {
 	// Departing machines stay in the file until their replicas have moved. Removed has the names whose certificates are shut out.
 	Departing []string `json:"departing,omitempty"`
 	Removed   []string `json:"removed,omitempty"`
+	// Certificates has the common name that each machine last presented. It is empty while each presents its own name.
+	Certificates map[string]string `json:"certificates,omitempty"`
 	// Renumbered machines have a new address. The box at the old one may still run, so their replicas wait until every peer knows.
 	Renumbered []string `json:"renumbered,omitempty"`
 

@@ -105,7 +105,7 @@ type round struct {
 // Decide returns what to do now.
 func Decide(w World) Decision {
 	r := &round{w, Decision{Noted: Memory{}}}
-	for _, part := range []func(){r.seat, r.keepCertificates, r.admitRenumbered, r.heal, r.operate, r.restripe, r.found} {
+	for _, part := range []func(){r.seat, r.recordCertificates, r.keepCertificates, r.admitRenumbered, r.heal, r.operate, r.restripe, r.found} {
 		if part(); r.Next != nil {
 			return Decision{Next: r.Next, Step: r.Step, Noted: w.Memory}
 		}

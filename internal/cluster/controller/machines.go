@@ -40,20 +40,6 @@ func (r *round) tidy() (done bool) {
 // dropDeparting takes machines out of the file, and shuts their certificates out.
 func (r *round) dropDeparting() {
 	if departing := r.State.Departing; len(departing) > 0 && r.changeFile(r.File.Without(departing)) {
-		r.Next.Departing, r.Next.Removed = nil, r.unused(slices.Concat(r.State.Removed, departing))
+		r.Next.Departing, r.Next.Removed = nil, r.withShutOut(departing)
 	}
-}
-
-// keepCertificates lets a name in again if a member presents it, as one does that shared the certificate of a machine which has left.
-func (r *round) keepCertificates() {
-	if removed := r.unused(r.State.Removed); len(removed) < len(r.State.Removed) {
-		r.edit().Removed = removed
-	}
-}
-
-// unused returns the names that no other member's certificate has, in order.
-func (r *round) unused(names []string) []string {
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), func(name string) bool {
-		return slices.ContainsFunc(r.File.Machines, func(m *topology.Machine) bool { return m.Name != name && r.Certificates[m.Name] == name })
-	})
 }

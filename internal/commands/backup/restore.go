@@ -200,10 +200,7 @@ func founder(ctx context.Context, dir string, progress io.Writer, empty []string
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
 		epoch := max(shard.Epoch+1, first, uint64(max(began.Unix(), 0)))
-		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
-		if err == nil {
-			err = replica.RequireNewest(cluster, id, dataDir) // whatever the backup's version, so that its epoch begins by today's rules
-		}
+		err = replica.FoundRestored(cluster, id, dataDir, epoch, write)
 		switch {
 		case err != nil:
 		case lacked:

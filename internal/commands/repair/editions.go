@@ -15,10 +15,17 @@ import (
 )
 
 // AsSwitched returns a shard with its spares for stripes, if any of those has taken over. The file says so only some seconds later.
+// Once the change has been called off, only the shard's own log can say so: it may have been recovered, and have taken writes since.
 func AsSwitched(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (*topology.Shard, error) {
 	opened := func(s *replica.Status) bool { return s != nil && s.Opened }
 	if !slices.ContainsFunc(shard.Spares, func(spare *topology.Shard) bool { return slices.ContainsFunc(survey(ctx, client, spare), opened) }) {
 		return shard, nil
+	}
+	if shard.CalledOff {
+		logs, _ := loadedLogs(ctx, client, shard) // without most replicas, the recovery is refused anyway
+		if !slices.ContainsFunc(logs, func(s *replica.Status) bool { return s.Edition == shard.Spares[0].Edition.Number }) {
+			return shard, nil
+		}
 	}
 	switched, err := client.Cluster.WithOneEdition(shard.Name, true)
 	if err != nil {
@@ -59,6 +66,27 @@ func callOff(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	}
 	if now.Edition == shard.Edition {
 		_, _ = fmt.Fprintf(progress, "the change of %s's stripes is called off: to make it again, start from cluster.yaml in a machine's directory\n", shard.Name)
+	}
+	return nil
+}
+
+// announceCallOff returns once the shard's replicas that answer have a file in which its change of stripes is called off. They then hear no new stripe.
+func announceCallOff(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
+	if err := requestCallOff(ctx, client, shard.Name); err != nil {
+		return err
+	}
+	leader, err := client.Catalog().Leader(ctx)
+	if err != nil {
+		return err
+	}
+	for i, s := range survey(ctx, client, shard) {
+		if s == nil {
+			continue
+		}
+		machine := shard.Replicas[i].Machine
+		if err := client.AwaitRevision(ctx, machine, leader.State.FileRevision); err != nil {
+			return fmt.Errorf("see that `keyspace host` runs on %s: %w", machine.Name, err)
+		}
 	}
 	return nil
 }

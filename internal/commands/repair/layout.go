@@ -174,6 +174,9 @@ func recoverShard(ctx context.Context, client *adminapi.Client, name, from strin
 	if shard, err = AsSwitched(ctx, client, client.Cluster.Shard(name)); err != nil {
 		return err
 	}
+	if shard.CalledOff && mayHaveSwitched(ctx, client, shard) {
+		_, _ = fmt.Fprintf(progress, "the change of %s's stripes has been called off: writes that only its new stripes took would be lost\n", name)
+	}
 	restart, began := Recover, time.Now()
 	if len(shard.Stripes) > 0 {
 		restart = RecoverStriped
@@ -181,7 +184,7 @@ func recoverShard(ctx context.Context, client *adminapi.Client, name, from strin
 	// The catalog has it before the log is forced, so the cluster carries it out even if the command dies.
 	calledOff := acceptLoss && wouldPutSwitchInDoubt(ctx, client, shard, from)
 	if calledOff {
-		if err := requestCallOff(ctx, client, name); err != nil {
+		if err := announceCallOff(ctx, client, shard); err != nil {
 			return fmt.Errorf("a replica that does not answer may have switched to the new stripes of %s, so that change must first be called off: %w", name, err)
 		}
 	}

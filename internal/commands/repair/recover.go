@@ -105,9 +105,7 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 
-	if shard.Whole != nil {
-		raiseGroups(ctx, client, shard.Whole)
-	}
+	raiseGroups(ctx, client, shard.Whole)
 	if err := force(ctx, client, shard.Replicas[best], statuses[best], epoch); err != nil {
 		return err
 	}
@@ -136,9 +134,7 @@ func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	if !acceptLoss {
 		return fmt.Errorf("%w: the only replica of %s holds no data: to restart the shard with no keys, repeat with --accept-data-loss", errUnconfirmed, shard.Name)
 	}
-	if shard.Whole != nil {
-		raiseGroups(ctx, client, shard.Whole)
-	}
+	raiseGroups(ctx, client, shard.Whole)
 	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
 	epoch = max(epoch, latestEpoch(ctx, client)+1)
 	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/begin-empty?epoch=", epoch), nil, nil); err != nil {

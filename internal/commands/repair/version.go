@@ -52,9 +52,9 @@ func checkBuild(who string, on *topology.Machine, runs build.Info) error {
 }
 
 // raiseGroups puts the newest version in force in those groups of a striped shard that work, and in the stripes first, as `finalize` does.
-// It does nothing while the ordering group is down, since every group is then about to be forced.
+// It does nothing while the ordering group is down, since every group is then about to be forced. shard is nil for a group that is no stripe.
 func raiseGroups(ctx context.Context, client *adminapi.Client, shard *topology.Shard) {
-	if !leads(ctx, client, shard, leadsWell) {
+	if shard == nil || !leads(ctx, client, shard, leadsWell) {
 		return
 	}
 	var raising sync.WaitGroup

@@ -17,6 +17,8 @@ type ProcessReport struct {
 	Served map[string][]string `json:"served,omitempty"`
 	// Lapsing names the machines that have lost a router so lately that its rules may still hold, if it is cut off and runs on.
 	Lapsing []string `json:"lapsing,omitempty"`
+	// Young says that the process has not run for long enough to have seen all such losses.
+	Young bool `json:"young,omitempty"`
 	// OldSettings and OldProgram say that a restart would change something.
 	OldSettings bool `json:"old_settings"`
 	OldProgram  bool `json:"old_program"`

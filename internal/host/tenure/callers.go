@@ -23,6 +23,7 @@ type caller struct {
 type Callers struct {
 	lineage func() uint64
 	grace   time.Duration
+	began   time.Time
 
 	mu      sync.Mutex
 	file    *topology.Cluster
@@ -32,7 +33,7 @@ type Callers struct {
 
 // NewCallers returns a replica's side. A router that is dropped while it is connected has grace to finish its calls.
 func NewCallers(file *topology.Cluster, grace time.Duration) *Callers {
-	return &Callers{lineage: file.Kin.Lineage, grace: grace, file: file, open: map[*caller]bool{}, lapsing: map[string]time.Time{}}
+	return &Callers{lineage: file.Kin.Lineage, grace: grace, began: time.Now(), file: file, open: map[*caller]bool{}, lapsing: map[string]time.Time{}}
 }
 
 // dropsLocked does not take a router for dropped that may only have a later file.
@@ -77,7 +78,7 @@ func (all *Callers) Follow(file *topology.Cluster) {
 	defer all.mu.Unlock()
 	for _, r := range all.file.Routers {
 		if at := file.MachineOf(r.ID); at == nil || at.Name != r.Machine.Name {
-			all.lapsing[r.Machine.Name] = time.Now().Add(all.grace + stillCalling + Term)
+			all.lapsing[r.Machine.Name] = time.Now().Add(all.lapsesAfter())
 		}
 	}
 	all.file = file
@@ -110,6 +111,12 @@ func (all *Callers) Lapsing() []string {
 	maps.DeleteFunc(all.lapsing, func(_ string, until time.Time) bool { return time.Now().After(until) })
 	return slices.Sorted(maps.Keys(all.lapsing))
 }
+
+// lapsesAfter is how long a dropped router's rules may hold.
+func (all *Callers) lapsesAfter() time.Duration { return all.grace + stillCalling + Term }
+
+// IsYoung reports whether Lapsing may lack a router that was dropped just before this process started.
+func (all *Callers) IsYoung() bool { return time.Since(all.began) <= all.lapsesAfter() }
 
 // Served returns the machines, by router, of those that are connected and that the file does not drop.
 func (all *Callers) Served() map[string][]string {

@@ -40,15 +40,23 @@ func (c *Config) readRemoved() ([]string, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("read the list of removed machines: %w", err)
 	}
-	return strings.Fields(string(text)), nil
+	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), nil
 }
 
-// isRemoved goes by the subject as `keyspace certs` writes it. Another need not name its machine,
-// and a name that is in this process's own certificate is one that machines share.
+// isRemoved goes by the common name. One that is in this process's own certificate is one that machines share.
 func (s *Store) isRemoved(cert *x509.Certificate) bool {
 	m, name := s.current.Load(), cert.Subject.CommonName
 	listed := slices.Contains(m.removed, name) || slices.Contains(s.outcasts.Load().Machines, name)
-	return listed && slices.Contains(cert.Subject.OrganizationalUnit, Peer.unit()) && name != m.pair.Leaf.Subject.CommonName
+	return listed && s.mayBeOfMachine(cert) && name != m.pair.Leaf.Subject.CommonName
+}
+
+// mayBeOfMachine spares a person or a client that only has a dropped machine's name. A machine's certificate
+// has no role left once `peers` stops naming it, and is then known by being a server's too.
+func (s *Store) mayBeOfMachine(cert *x509.Certificate) bool {
+	usages := cert.ExtKeyUsage
+	serves := len(usages) == 0 || slices.Contains(usages, x509.ExtKeyUsageServerAuth) || slices.Contains(usages, x509.ExtKeyUsageAny)
+	role := s.config.roleOf(cert)
+	return role == Peer || role == Client && serves
 }
 
 // Name returns the common name of the certificate in use, or "" without TLS.

@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -29,6 +30,25 @@ func TestARemovedMachineIsOnlyAMonitor(t *testing.T) {
 	}
 	if err := handshake(t, server.ServerTLS(Peer), server.ClientTLS()); err != nil {
 		t.Error("a certificate that machines share:", err)
+	}
+}
+
+func TestARemovedMachineThatPeersNoLongerNamesIsNoClient(t *testing.T) {
+	a, dir := newAuthority(t), t.TempDir()
+	list := filepath.Join(dir, "removed")
+	if err := os.WriteFile(list, []byte("store 1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	own := must(a.Issue(Peer, "x"))
+	server := must(Open(own.ShuttingOut(list)))
+	for ofMachine, usages := range map[bool][]x509.ExtKeyUsage{true: {x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth}, false: {x509.ExtKeyUsageClientAuth}} {
+		files := Config{CA: own.CA, Cert: filepath.Join(dir, "crt"), Key: filepath.Join(dir, "key")}
+		if err := a.Sign(files.Cert, files.Key, pkix.Name{CommonName: "store 1"}, nil, usages...); err != nil {
+			t.Fatal(err)
+		}
+		if err := handshake(t, server.ServerTLS(Client), must(Open(&files)).ClientTLS()); (err != nil) != ofMachine {
+			t.Errorf("with the usages %v: %v", usages, err)
+		}
 	}
 }
 
