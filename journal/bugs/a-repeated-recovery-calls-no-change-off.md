@@ -16,3 +16,23 @@ Rejected: dropping the new stripes from the file at once. If the command then di
 **Test.** `TestAMachineThatReturnsDoesNotUndoARecovery`, which kills the command.
 
 **Cost.** A recovery during a change of stripes waits up to 10 s for silent replicas of the new ones.
+
+## A machine that returns just then
+
+**Reproduced** by pausing the supervisors once the log was forced, writing a key, and starting the machine that had switched. Its replicas of the new stripes were elected with the survivor's.
+Their first report made the recovered log take up their edition, which lacks that key, and the shard did not become ready again.
+
+**Cause.** The state takes any report of a later edition as proof of a lost switch. The calling off was only in the catalog, and nothing between the two looked at it.
+
+| Option | Result |
+|---|---|
+| Force no log until the catalog has dropped the new stripes | Rejected above. Nor would it stop stripes that run on by an old file |
+| A rule in the state against an edition that it has called off | Not built. The log has that only after the controller's step, which is the very gap |
+| The leader admits such a report only if its own file wants that edition | Chosen. It needs no cluster version, and also holds after the new stripes are dropped |
+
+The command now waits until the replicas that answer have the file with the calling off, before it forces one.
+By reading, a repeated `recover` had the same hole: it saw a new stripe that had opened, and followed that. Once a change is called off, it now does so only if a log of the shard has the switch.
+
+**Cost.** If an operator's calling off came just too late, and the shard's majority is lost in those seconds, a survivor from before the switch goes on with the old stripes. The command says that the new ones' writes would be lost.
+
+**Test.** `TestAMachineThatReturnsAmidARecoveryDoesNotUndoIt`.

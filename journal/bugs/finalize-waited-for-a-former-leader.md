@@ -1,6 +1,6 @@
 # `finalize` failed if a leader handed over just then
 
-**Found by** `TestEveryReleaseIsUpgradedByAStopOfEveryMachine`, which finalizes a second after a start, when leaders spread over the machines. It failed in one run of twelve.
+**Found by** `TestEveryReleaseIsUpgradedByAStopOfEveryMachine`, which finalizes a second after a start, when leaders spread over the machines. It failed in one of its first six runs.
 
 **Cause.** The leader raised its own log's format, handed over before its next entry, and then waited 10 s for an entry that no other replica would stamp. That was all the time that the command had for its tries.
 
