@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/testkit/kubelets"
@@ -17,6 +18,9 @@ import (
 type drillOptions struct {
 	kubelets.Options
 	storeCPUs, apiserverCPUs, gatewayCPUs string
+	controllerCPUs                        string
+	kill, pause                           string
+	apiserverMemory, smallGateway         string
 	keep                                  string
 }
 
@@ -25,13 +29,13 @@ func drillCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drill",
 		Short: "Play a bad rollout through a real control plane, and report what kubelets see",
-		Long: "Start the store, kube-apiserver, kube-controller-manager and the gateway on this machine, and flood them from simulated kubelets.\n" +
+		Long: "Start the store, Kubernetes' control plane and the gateway on this machine, and flood them from simulated kubelets.\n" +
 			"The command fails if a promise was broken. Kubernetes' programs must be on the PATH.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	flags := cmd.Flags()
-	addRolloutFlags(cmd, &o.Rollout)
+	addRolloutFlags(cmd, &o.Rollout, o.fault)
 	flags.BoolVar(&o.Load.Tokens, "tokens", false, "give the nodes tokens in place of certificates")
 	addServerFlags(cmd, &o.Plane.Flags)
 	flags.IntVar(&o.Plane.Gateways, "gateways", 1, "how many gateways to run; with 0, nodes connect to the apiservers")
@@ -41,12 +45,16 @@ func drillCommand() *cobra.Command {
 	flags.StringVar(&o.Plane.ClusterFile, "config", "", "a cluster file for the store, with no tls section")
 	flags.StringVar(&o.Plane.Etcd, "etcd", "", "an etcd program to run in Keyspace's place, as three clusters: for Events, Leases and the rest")
 	flags.StringArrayVar(&o.Plane.Manifests, "apply", nil, "a file for kubectl to apply first, such as a FlowSchema")
-	flags.StringVar(&o.Kill, "kill", "", fmt.Sprint("what to kill during the flood, out of ", plane.Victims))
-	flags.StringVar(&o.Pause, "pause", "", "which of those to pause until the flood ends")
+	flags.StringVar(&o.kill, "kill", "", fmt.Sprint("what to kill in each case that has no fault of its own, out of ", plane.Victims))
+	flags.StringVar(&o.pause, "pause", "", "which of those to pause until the case ends")
 	flags.StringVar(&o.storeCPUs, "store-cpus", "", "the store's cores, as a list for taskset")
 	flags.StringVar(&o.apiserverCPUs, "apiserver-cpus", "", "the apiservers' cores")
 	flags.StringVar(&o.gatewayCPUs, "gateway-cpus", "", "the gateways' cores")
+	flags.StringVar(&o.controllerCPUs, "controller-cpus", "", "the cores of the controller manager and the scheduler")
+	flags.StringVar(&o.apiserverMemory, "apiserver-memory", "12GiB", "the memory at which an apiserver is ended, and started again")
+	flags.StringVar(&o.smallGateway, "small-gateway", "3GiB", "the gateway's memory from the case small-gateway on")
 	flags.StringVar(&o.keep, "keep", "", "a new directory in which to keep the logs, the data and an administrator's kubeconfig")
+	cmd.MarkFlagsMutuallyExclusive("kill", "pause")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "keyspace")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "config")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "direct")
@@ -63,7 +71,12 @@ func (o *drillOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	o.Plane.Gateway, o.Plane.Keyspace = cmp.Or(o.Plane.Gateway, gateway), keyspace
-	o.Plane.CPUs = map[plane.Role]string{plane.Store: o.storeCPUs, plane.APIServer: o.apiserverCPUs, plane.Gateway: o.gatewayCPUs}
+	o.Plane.CPUs = map[plane.Role]string{
+		plane.Store: o.storeCPUs, plane.APIServer: o.apiserverCPUs, plane.Gateway: o.gatewayCPUs, plane.Controllers: o.controllerCPUs, plane.Scheduler: o.controllerCPUs,
+	}
+	if err := errors.Join(parseMemory(o.apiserverMemory, &o.Plane.APIServerMemory), parseMemory(o.smallGateway, &o.Plane.SmallGateway)); err != nil {
+		return err
+	}
 	if err := o.Validate(); err != nil {
 		return err
 	}
@@ -79,6 +92,24 @@ func (o *drillOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	return printReport(cmd, report)
+}
+
+func (o *drillOptions) fault() plane.Fault {
+	switch {
+	case o.kill != "":
+		return plane.Fault{Action: plane.Kill, Victim: o.kill}
+	case o.pause != "":
+		return plane.Fault{Action: plane.Pause, Victim: o.pause}
+	}
+	return plane.Fault{}
+}
+
+func parseMemory(text string, into *int64) error {
+	bytes, err := humanize.ParseBytes(text)
+	if *into = int64(bytes); err != nil || *into < 64<<20 {
+		return fmt.Errorf("%q is not an amount of memory of at least 64MiB", text)
+	}
+	return nil
 }
 
 func (o *drillOptions) makeDir() (string, error) {

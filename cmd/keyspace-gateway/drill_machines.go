@@ -63,7 +63,7 @@ func runCommand() *cobra.Command {
 	var store string
 	cmd := &cobra.Command{
 		Use:   "run DIR SERVER",
-		Short: "Run one of a prepared drill's servers, such as apiserver-1, gateway-2 or controllers",
+		Short: "Run one of a prepared drill's servers, such as apiserver-1, gateway-2, controllers or scheduler",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			gateway, keyspace, err := programs(store)
@@ -115,7 +115,7 @@ func nodesCommand() *cobra.Command {
 	}
 	cmd.Flags().TimeVar(&start, "start-at", time.Time{}, []string{time.RFC3339}, "when all parts begin to measure, as in 2030-01-01T12:00:00Z")
 	cobra.CheckErr(cmd.MarkFlagRequired("start-at"))
-	addRolloutFlags(cmd, &rollout)
+	addRolloutFlags(cmd, &rollout, func() plane.Fault { return plane.Fault{} })
 	return cmd
 }
 
@@ -131,7 +131,7 @@ func mergeCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
-				if json.Unmarshal(text, &parts[i]) != nil || len(parts[i].Loads) == 0 || parts[i].Flood <= 0 {
+				if json.Unmarshal(text, &parts[i]) != nil || len(parts[i].Loads) == 0 || len(parts[i].Acts) == 0 {
 					return fmt.Errorf("%s is not a report of `keyspace-gateway drill nodes --json`", file)
 				}
 			}

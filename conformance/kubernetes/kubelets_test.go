@@ -2,6 +2,7 @@ package kubernetes
 
 import (
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/kubelets"
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
+	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 )
 
 // The machine may be busy, so this judges the answers and not their times.
@@ -30,6 +32,39 @@ func TestKubeletsGetRightAnswers(t *testing.T) {
 				t.Errorf("%s, with %v and %v", report.Summary(), counts, report.Seconds.Errors())
 			}
 		})
+	}
+}
+
+// One cluster plays every case in turn. As above, this judges what happened and not how long it took.
+func TestNodesWithPodsGetRightAnswers(t *testing.T) {
+	needKubernetes(t)
+	t.Parallel()
+	const nodes, pods = 8, 5
+	report := checkedReport(t, "--keyspace", harness.Binary(t, false), "--apiservers", "2", "--gateways", "2", "--direct", "events,leases",
+		"--nodes", fmt.Sprint(nodes), "--pods", fmt.Sprint(pods), "--crashing", "0.25", "--renew-every", "1s", "--quiet-events", "5",
+		"--case", "rollout+agents:10s,killed-apiserver:5s,small-gateway:5s")
+	if len(report.Acts) != 3 {
+		t.Fatalf("the drill played %v", report.Acts)
+	}
+	for _, act := range report.Acts {
+		// Besides the nine that each node has, most pods have a ConfigMap and a Secret to themselves.
+		if act.Recovery == 0 || act.Backlog.Watches < nodes*(9+pods) {
+			t.Errorf("the case %s ended with %+v, and recovered after %v", act.Name, act.Backlog, act.Recovery)
+		}
+	}
+	rollout, crowded := report.Figures[0], report.Figures[2]
+	for what, calls := range map[string]kubelets.Calls{
+		"statuses of crashing pods": rollout.CrashingStatuses, "statuses of healthy pods": rollout.HealthyStatuses, "undo": rollout.Undo,
+		"unrelated Deployment": rollout.Unrelated, "reads by agents": rollout.Agents, "lists by an administrator": rollout.AtFront,
+		"watches that resumed at another gateway": crowded.Resumes,
+	} {
+		if calls.Done == 0 {
+			t.Errorf("no %s: %v", what, calls)
+		}
+	}
+	counts := report.Seconds.Counts()
+	if counts["restarts of apiserver-1"] != 1 || counts["restarts of gateway-1"] != 1 || counts["restarts of gateway-2"] != 1 || report.Seconds.Flow(fleet.Tokens).Stored == 0 {
+		t.Errorf("the counts are %v, and the errors %v", counts, report.Seconds.Errors())
 	}
 }
 
@@ -58,7 +93,7 @@ func checkedReport(t *testing.T, args ...string) (report kubelets.Report) {
 		t.Errorf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
 	}
 	counts := report.Seconds.Counts()
-	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes} {
+	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded} {
 		if counts[bad] != 0 {
 			t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
 		}

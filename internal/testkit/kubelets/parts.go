@@ -12,7 +12,6 @@ import (
 
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
 	"example.com/keyspace.git/internal/testkit/kubelets/plane"
-	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // RunPart plays one machine's nodes on a control plane that runs elsewhere. All parts begin to measure at start.
@@ -20,38 +19,41 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time) (*
 	if len(content.IsDNS1123Label(o.Load.Part)) > 0 {
 		return nil, fmt.Errorf("the part %q must be named with small letters, digits and hyphens", o.Load.Part)
 	}
+	if len(o.Cases) != 1 || o.Cases[0].Fault != (plane.Fault{}) {
+		return nil, errors.New("a part plays one case, with no fault: strike the servers on their own machines")
+	}
 	late := fmt.Errorf("the start at %s has passed: give one that leaves the nodes time to register", start.Format(time.RFC3339))
 	if time.Now().After(start) {
 		return nil, late
 	}
 	safe := kit.APIServers[min(1, len(kit.APIServers)-1):] // from a fault of the first
-	nodes, err := o.join(ctx, kit, safe[rand.N(len(safe))])
+	player, err := o.join(ctx, kit, safe[rand.N(len(safe))])
 	if err != nil {
 		return nil, err
 	}
-	defer nodes.Close()
+	defer player.nodes.Close()
 	if time.Now().After(start) {
 		return nil, late
 	}
 	fmt.Fprintf(o.Progress, "Waiting %v for the start.\n", time.Until(start).Round(time.Second))
-	if !pause.For(ctx, time.Until(start)) {
-		return nil, ctx.Err()
-	}
-	return o.play(ctx, start, nodes, plane.NewMeter(nodes.PIDs())), ctx.Err()
+	return player.play(ctx, start)
 }
 
 // Merge judges several parts as one drill.
 func Merge(parts []Played) (*Report, error) {
-	all := Played{Start: parts[0].Start, Flood: parts[0].Flood, LeaseCaches: map[string]fleet.LeaseCache{}}
-	for _, part := range parts {
-		if !part.Start.Equal(all.Start) || part.Flood != all.Flood {
-			return nil, errors.New("the parts differ in their start, or in the length of their flood")
+	all := Played{Start: parts[0].Start, Acts: slices.Clone(parts[0].Acts), Workload: parts[0].Workload, LeaseCaches: map[string]fleet.LeaseCache{}}
+	for i, part := range parts {
+		if !part.Start.Equal(all.Start) || len(part.Acts) != 1 || part.Acts[0].Case != all.Acts[0].Case {
+			return nil, errors.New("the parts differ in their start, or in their case")
 		}
 		for _, load := range part.Loads {
 			if slices.ContainsFunc(all.Loads, func(l fleet.Load) bool { return l.Part == load.Part }) {
 				return nil, fmt.Errorf("the part %q is given twice", load.Part)
 			}
 			all.Loads = append(all.Loads, load)
+		}
+		if i > 0 {
+			all.Acts[0].join(part.Acts[0])
 		}
 		all.Early = all.Early.with(part.Early)
 		for apiserver, cache := range part.LeaseCaches {

@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -14,6 +13,8 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/drill/report"
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
+	"example.com/keyspace.git/internal/testkit/kubelets/operator"
+	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 )
 
 // A Report is what the kubelets saw, with the verdict.
@@ -21,48 +22,59 @@ type Report struct {
 	Passed bool           `json:"passed"` // every promise was kept
 	Checks []report.Check `json:"checks"`
 
-	// The rates are of the flood's seconds. Each p99 is the worse of the flood's and the whole run's.
+	// The rates are of the troubles' seconds. Each p99 is the worse of those seconds' and the whole run's.
 	StoredRate    float64            `json:"events_stored_per_s"`
 	DeliveredRate float64            `json:"events_delivered_per_s"`
 	LeaseP99      time.Duration      `json:"lease_p99_ns"`
 	ProbeP99      time.Duration      `json:"probe_lease_p99_ns,omitempty"`
 	QuietP99      time.Duration      `json:"quiet_p99_ns"`
-	Cores         map[string]float64 `json:"cores"` // busy during the flood, by role
+	Cores         map[string]float64 `json:"cores"` // busy during the troubles, by role
+
+	Figures []Figures `json:"cases"` // one for each of the Acts
 
 	Played
 }
 
 // Played is what a drill did and saw.
 type Played struct {
-	Start   time.Time     `json:"start"`
-	Flood   time.Duration `json:"flood_ns"`
-	Loads   []fleet.Load  `json:"loads"` // one for each part
-	Seconds record.Record `json:"seconds"`
+	Start    time.Time         `json:"start"`
+	Acts     []Act             `json:"acts"`
+	Workload operator.Workload `json:"workload"`
+	Loads    []fleet.Load      `json:"loads"` // one for each part
+	Seconds  record.Record     `json:"seconds"`
 
 	Early       Early                       `json:"early"`
 	LeaseCaches map[string]fleet.LeaseCache `json:"lease_caches"` // by apiserver, of those that were watched
 }
 
+// forbidden has the counts that must stay at 0.
+var forbidden = []string{
+	record.DeadNodes, record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded,
+}
+
 func newReport(o Played) *Report {
+	r := &Report{Passed: true, Played: o}
 	seconds := o.Seconds
-	flood := seconds.Between(calm, calm+o.Flood)
-	p99 := func(flow string) time.Duration {
-		return max(flood.Flow(flow).Write.Percentile(99), seconds.Flow(flow).Write.Percentile(99))
+	var flood record.Record
+	for _, act := range o.Acts {
+		flood, r.Figures = append(flood, act.flood(seconds)...), append(r.Figures, act.figures(seconds))
 	}
-	events := flood.Flow(record.Events)
-	r := &Report{
-		Passed: true, Played: o, Cores: map[string]float64{}, LeaseP99: p99(record.Leases), ProbeP99: p99(fleet.ProbeLeases), QuietP99: p99(record.Quiet),
-		StoredRate: float64(events.Stored) / o.Flood.Seconds(), DeliveredRate: float64(events.Delivered) / o.Flood.Seconds(),
+	events, length := flood.Flow(record.Events), float64(max(1, len(flood)))
+	r.StoredRate, r.DeliveredRate, r.Cores = float64(events.Stored)/length, float64(events.Delivered)/length, coresIn(flood)
+	r.LeaseP99, r.ProbeP99, r.QuietP99 = worseP99(record.Leases, flood, seconds), worseP99(fleet.ProbeLeases, flood, seconds), worseP99(record.Quiet, flood, seconds)
+	judged := r.LeaseP99
+	if r.ProbeP99 > 0 && o.Loads[0].Pods.PerNode > 0 { // the other nodes' times are mostly their own waits for a core
+		judged = r.ProbeP99
 	}
-	for role, usage := range flood.Store() {
-		r.Cores[role] = usage.CPU.Seconds() / o.Flood.Seconds()
-	}
-	r.checkFlow(report.Promise, record.Leases, 0.999, r.LeaseP99, 100*time.Millisecond)
+	r.checkFlow(report.Promise, record.Leases, 0.999, judged, 100*time.Millisecond)
 	counts := seconds.Counts()
-	for _, count := range []string{record.DeadNodes, record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked} {
+	for _, count := range forbidden {
 		r.check(report.Promise, "no "+count, humanize.Comma(counts[count]), counts[count] == 0)
 	}
-	r.checkFlow(report.Gate, record.Leases, 0.9999, r.LeaseP99, 25*time.Millisecond)
+	if undo := seconds.Flow(operator.Undo); undo.Offered > 0 {
+		r.check(report.Promise, "each rollout is undone", fmt.Sprint(undo.Stored, " of ", undo.Offered), undo.Stored == undo.Offered)
+	}
+	r.checkFlow(report.Gate, record.Leases, 0.9999, judged, 25*time.Millisecond)
 	if slices.ContainsFunc(o.Loads, func(l fleet.Load) bool { return l.QuietRate > 0 }) {
 		r.checkFlow(report.Target, record.Quiet, 0.999, r.QuietP99, 100*time.Millisecond)
 	}
@@ -84,16 +96,8 @@ func (r *Report) checkFlow(kind report.Kind, flow string, share float64, p99, li
 
 // Summary gives the main figures on one line.
 func (r *Report) Summary() string {
-	var cores []string
-	for _, role := range slices.Sorted(maps.Keys(r.Cores)) {
-		cores = append(cores, fmt.Sprintf("%s %.1f", role, r.Cores[role]))
-	}
-	lease := report.Time(r.LeaseP99)
-	if r.ProbeP99 > 0 {
-		lease += ", and the probes' " + report.Time(r.ProbeP99)
-	}
 	return fmt.Sprintf("%.0f events stored/s and %.0f delivered/s; lease p99 %s; quiet p99 %s; cores: %s",
-		r.StoredRate, r.DeliveredRate, lease, report.Time(r.QuietP99), strings.Join(cores, ", "))
+		r.StoredRate, r.DeliveredRate, leaseP99s(r.LeaseP99, r.ProbeP99), report.Time(r.QuietP99), listCores(r.Cores))
 }
 
 // WriteText writes the report for a terminal. The servers' words in it are quoted.
@@ -120,9 +124,12 @@ func (r *Report) WriteText(w io.Writer) error {
 		cache := r.LeaseCaches[apiserver]
 		fmt.Fprintf(table, "The apiserver %q has made %d lists of the store's Leases, and ended %d slow watches of them.\n", apiserver, cache.Lists, cache.EndedWatches)
 	}
-	usage := r.Seconds.Store()
-	for _, role := range slices.Sorted(maps.Keys(usage)) {
-		fmt.Fprintf(table, "%s\t%.1f cores\t%s\n", role, r.Cores[role], humanize.IBytes(uint64(usage[role].ResidentBytes)))
+	memory := memoryIn(r.Seconds)
+	for _, name := range slices.Sorted(maps.Keys(memory)) {
+		fmt.Fprintf(table, "%s\t%s\n", name, humanize.IBytes(uint64(memory[name])))
+	}
+	for i, act := range r.Acts {
+		act.writeText(table, r.Figures[i])
 	}
 	fmt.Fprintln(table)
 	for _, c := range r.Checks {

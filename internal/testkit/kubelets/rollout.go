@@ -5,23 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
+	"strings"
 	"time"
 
-	"example.com/keyspace.git/internal/testkit/drill/record"
-	"example.com/keyspace.git/internal/testkit/drill/report"
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
+	"example.com/keyspace.git/internal/testkit/kubelets/operator"
 	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// calm is how long the nodes run before the flood, and after it.
-const calm = 3 * time.Second
-
 // A Rollout is what some nodes play.
 type Rollout struct {
-	Load  fleet.Load
-	Flood time.Duration
+	Load     fleet.Load
+	Workload operator.Workload
+	Cases    []Case
+	// Recovery is how long the drill waits for the cluster to catch up: after its pods have started, after each case, and before it checks the watches.
+	Recovery time.Duration
 	// CrewCommand and ProbeCPUs are the Fleet's.
 	CrewCommand []string
 	ProbeCPUs   string
@@ -32,7 +31,7 @@ type Rollout struct {
 func (o *Rollout) Validate() error {
 	const mostEventsOfANode = 1000
 	switch load := o.Load; {
-	case load.Nodes < 1 || load.Namespaces < 1:
+	case load.Nodes < 1 || load.FloodNamespaces < 1:
 		return errors.New("the drill needs at least one node and one namespace")
 	case load.Joining < 1:
 		return errors.New("at least one node must register at a time")
@@ -46,14 +45,56 @@ func (o *Rollout) Validate() error {
 		return errors.New("a message can grow by up to 1 MiB, or 800 bytes in events.k8s.io")
 	case load.RenewEvery < 10*time.Millisecond || load.RenewEvery >= plane.Grace:
 		return fmt.Errorf("nodes must renew at most every 10ms, and more often than every %v", plane.Grace)
-	case o.Flood < time.Second || o.Flood > 50*time.Minute || o.Flood%time.Second != 0:
-		return errors.New("the flood must last whole seconds, from 1s to 50m, since Events expire after an hour")
+	case !(load.StreamingShare >= 0 && load.StreamingShare <= 1):
+		return errors.New("the share of nodes that stream their lists must be from 0 to 1")
+	case o.Recovery < calm:
+		return fmt.Errorf("the cluster must get at least %v to recover", calm)
+	}
+	return errors.Join(o.validatePods(), o.validateCases())
+}
+
+func (o *Rollout) validatePods() error {
+	const mostPods = 110
+	switch pods := o.Load.Pods; {
+	case pods.PerNode < 0 || pods.PerNode > mostPods:
+		return fmt.Errorf("a node can have 0 to %d pods", mostPods)
+	case !(o.Workload.CrashingShare > 0 && o.Workload.CrashingShare <= 1):
+		return errors.New("the share of pods that crash must be above 0, and at most 1")
+	case pods.LongestBackoff < time.Second:
+		return errors.New("a crashing pod's longest delay must be at least 1s")
+	case !(pods.ReadinessRate >= 0 && pods.ReadinessRate <= 1e6):
+		return errors.New("the changes of readiness must be from 0 to a million a second")
+	case !strings.HasPrefix(pods.AgentPath, "/api"):
+		return errors.New("agents must read a path of the API, such as /api/v1/pods?resourceVersion=0")
 	}
 	return nil
 }
 
-// join registers the nodes. Their administrator uses the given apiserver.
-func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Address) (*fleet.Fleet, error) {
+func (o *Rollout) validateCases() error {
+	var total time.Duration
+	for _, c := range o.Cases {
+		switch {
+		case c.Flood < time.Second || c.Flood%time.Second != 0:
+			return errors.New("a case must last whole seconds, and at least one")
+		case (c.Rollout || c.Agents) && !o.hasPods():
+			return fmt.Errorf("the case %s needs nodes with pods", c.Name)
+		}
+		total += c.Flood
+	}
+	if total == 0 || total > 50*time.Minute {
+		return errors.New("the cases must last from 1s to 50m in all, since Events expire after an hour")
+	}
+	return nil
+}
+
+func (o *Rollout) hasPods() bool { return o.Load.Pods.PerNode > 0 }
+
+// join registers the nodes, and starts their pods. Their administrator uses the given apiserver. The caller must close the player's nodes.
+func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Address) (*player, error) {
+	user, err := kit.User(operator.User, apiserver)
+	if err != nil {
+		return nil, err
+	}
 	admin, err := kit.Admin(apiserver)
 	if err != nil {
 		return nil, err
@@ -65,40 +106,33 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{
 		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: kit.Fronts(), NodeCredentials: kit.NodeCredentials,
 	}}
+	p := &player{Rollout: o, kit: kit, nodes: nodes, operator: &operator.Operator{
+		Workload: o.Workload, Load: o.Load, Admin: admin, UserConfig: user, Fronts: kit.Fronts(),
+	}}
 	fmt.Fprintf(o.Progress, "Registering %d nodes.\n", o.Load.Nodes)
-	if err := nodes.Join(ctx); err != nil {
+	err = nodes.Join(ctx)
+	if err == nil && o.hasPods() {
+		err = p.startPods(ctx)
+	}
+	if err != nil {
 		nodes.Close()
 		return nil, err
 	}
-	return nodes, nil
+	p.meter = plane.NewMeter(nodes.PIDs())
+	return p, nil
 }
 
-// play records the calm, the flood and the calm after it, second by second, and then checks what is stored.
-func (o *Rollout) play(ctx context.Context, start time.Time, nodes *fleet.Fleet, meter *plane.Meter) *Report {
-	var seconds record.Record
-	setUp := nodes.Take() // its times do not count, but its answers do
-	seconds.Add(0, record.Sample{Counts: setUp.Counts, Wrong: setUp.Wrong})
-	meter.Read()
-	var flood sync.WaitGroup
-	flood.Go(func() {
-		if pause.For(ctx, time.Until(start.Add(calm))) {
-			nodes.Flood(start.Add(calm + o.Flood))
-		}
-	})
-	fmt.Fprintln(o.Progress, report.ProgressHeading())
-	for second := 0; second < int((o.Flood+2*calm)/time.Second) && pause.For(ctx, time.Until(start.Add(time.Duration(second+1)*time.Second))); second++ {
-		sample := nodes.Take()
-		sample.Store = meter.Read()
-		seconds.Add(second, sample)
-		fmt.Fprintln(o.Progress, report.Progress(seconds, second))
+// startPods returns once all are ready, and the nodes have sent all that they have to say of it.
+func (p *player) startPods(ctx context.Context) error {
+	began := time.Now()
+	fmt.Fprintf(p.Progress, "Starting %d pods.\n", p.Load.Nodes*p.Load.Pods.PerNode)
+	if err := p.operator.Deploy(ctx, p.Progress); err != nil {
+		return err
 	}
-	flood.Wait()
-	fmt.Fprintln(o.Progress, "Checking what is stored.")
-	nodes.Audit(ctx)
-	caches := map[string]fleet.LeaseCache{nodes.APIServer: nodes.LeaseCache(ctx)}
-	seconds.Add(len(seconds), nodes.Take())
-	return newReport(Played{
-		Start: start, Flood: o.Flood, Loads: []fleet.Load{o.Load}, Seconds: seconds, LeaseCaches: caches,
-		Early: earlyIn(record.Record{setUp}),
-	})
+	fmt.Fprintf(p.Progress, "All were ready after %v.\n", time.Since(began).Round(time.Second))
+	ctx, cancel := context.WithTimeout(ctx, p.Recovery)
+	defer cancel()
+	for pause.For(ctx, time.Second) && !p.nodes.Backlog().Cleared() {
+	}
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,8 @@ import (
 // stalledAfter is how long the audit waits for watches that owe writes and bring none.
 const stalledAfter = 15 * time.Second
 
+const listPage = 5000
+
 // watchLeases comes before the nodes register, as the controller manager's watch does.
 func (f *Fleet) watchLeases(ctx context.Context) error {
 	if err := f.watchStore(ctx); err != nil {
@@ -28,11 +29,12 @@ func (f *Fleet) watchLeases(ctx context.Context) error {
 	return keepWatching(ctx, f.count, f.leaseWatcher())
 }
 
-func (f *Fleet) count(name string) { f.recorder.Count(name, 1) }
+// count keeps the administrator's counts apart from the nodes'.
+func (f *Fleet) count(name string) { f.recorder.Count("the administrator's "+name, 1) }
 
 func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 	watches := []*watcher{{start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness}}
-	for _, namespace := range f.namespaces() {
+	for _, namespace := range f.Namespaces() {
 		if !f.WatchEvents {
 			break
 		}
@@ -49,7 +51,7 @@ func (f *Fleet) watchAsAdmin(ctx context.Context) error {
 func (f *Fleet) sight(event *corev1.Event) (Sighting, *crewProcess) {
 	node, c := f.named(event.ReportingInstance)
 	v := versionOf(event)
-	return Sighting{Node: node, Number: int64(v.event), Count: v.count, Quiet: strings.HasSuffix(event.Namespace, quietNamespace), At: time.Now().UnixNano()}, c
+	return Sighting{Node: node, Number: int64(v.event), Count: v.count, Quiet: event.Namespace == f.QuietNamespace(), At: time.Now().UnixNano()}, c
 }
 
 func (f *Fleet) listNodes(ctx context.Context) (version string, err error) {
@@ -64,19 +66,20 @@ func (f *Fleet) listNodes(ctx context.Context) (version string, err error) {
 }
 
 func (f *Fleet) seeReadiness(object metav1.Object) {
-	for _, c := range object.(*corev1.Node).Status.Conditions {
-		if node, crew := f.named(object.GetName()); crew != nil && c.Type == corev1.NodeReady && c.Status != corev1.ConditionTrue && !f.marked[node].Swap(true) {
-			f.recorder.Count(record.DeadNodes, 1)
-		}
+	node, crew := f.named(object.GetName())
+	if crew != nil && !isReady(object.(*corev1.Node)) && !f.marked[node].Swap(true) {
+		f.recorder.Count(record.DeadNodes, 1)
 	}
 }
 
-// Audit stops the writes. It then checks that the store has each that was acknowledged and none that was refused,
-// and that the watches brought them. Flood must have returned.
-func (f *Fleet) Audit(ctx context.Context) {
+// Audit first gives the nodes' watches and statuses up to that long to agree with the store. It then stops the writes, and checks that
+// the store has each that was acknowledged and none that was refused, and that the watches brought them. Flood must have returned.
+func (f *Fleet) Audit(ctx context.Context, patience time.Duration) {
 	f.stopUpdating()
-	f.inEachCrew(func(c *crewProcess) error { return c.call("StopWriting", struct{}{}, nil) })
+	f.inEachCrew(func(c *crewProcess) error { return c.call("StopChanges", struct{}{}, nil) })
 	f.updating.Wait()
+	f.auditWatches(ctx, patience)
+	f.inEachCrew(func(c *crewProcess) error { return c.call("StopWriting", struct{}{}, nil) })
 	for i := range f.marked {
 		f.marked[i].Store(true) // it renews no more, so it may be marked
 	}
@@ -128,11 +131,11 @@ func (f *Fleet) listLeases(ctx context.Context, into listing) error {
 }
 
 func (f *Fleet) listEvents(ctx context.Context, into listing) (err error) {
-	for _, namespace := range f.namespaces() {
+	for _, namespace := range f.Namespaces() {
 		pages := pager.New(func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
 			return f.Admin.CoreV1().Events(namespace).List(ctx, o)
 		})
-		pages.PageSize = 5000
+		pages.PageSize = listPage
 		err = errors.Join(err, pages.EachListItem(ctx, metav1.ListOptions{}, func(event runtime.Object) error {
 			s, c := f.sight(event.(*corev1.Event))
 			into[c] = append(into[c], s)

@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/rpc"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"k8s.io/client-go/rest"
+	utilruntime "k8s.io/apimachinery/pkg/util/runtime"
+	"k8s.io/klog/v2"
 
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
@@ -22,15 +24,20 @@ type Crew struct {
 	notes notebook
 	nodes []*node
 
-	watches, writes context.Context
-	stopWriting     context.CancelFunc
-	writing         sync.WaitGroup
+	// Each of these ends before the one before it. Changes are what nodes do of their own accord.
+	watches, writes, changes context.Context
+	stopWriting, stopChanges context.CancelFunc
+	writing                  sync.WaitGroup
 }
 
 // ServeCrew plays a crew until its fleet hangs up.
 func ServeCrew(ctx context.Context, in io.Reader, out io.WriteCloser) error {
+	// client-go would log each failure of thousands of watches, and slow them all down to one a millisecond.
+	klog.SetSlogLogger(slog.New(slog.DiscardHandler))
+	utilruntime.ErrorHandlers = nil
 	c, server := &Crew{watches: ctx}, rpc.NewServer()
 	c.writes, c.stopWriting = context.WithCancel(ctx)
+	c.changes, c.stopChanges = context.WithCancel(c.writes)
 	if err := server.Register(c); err != nil {
 		return err
 	}
@@ -49,12 +56,7 @@ type Orders struct {
 	Fronts     []string
 	First      int // the number of its first node
 	Identities []Identity
-}
-
-// An Identity has a node's certificate or its token.
-type Identity struct {
-	TLS   rest.TLSClientConfig
-	Token string
+	Probes     bool // the crew has cores of its own
 }
 
 // share is the crew's part of the fleet's rates.
@@ -63,12 +65,18 @@ func (o *Orders) share() float64 { return float64(len(o.Identities)) / float64(o
 // Join registers the nodes, which then renew their Leases.
 func (c *Crew) Join(o Orders, _ *struct{}) error {
 	c.Orders, c.nodes = o, make([]*node, len(o.Identities))
-	prepareHeap(len(c.nodes))
+	renewEvery := c.RenewEvery
+	if o.Probes {
+		renewEvery /= time.Duration(nodesPerCrew / o.crewSize()) // so that fewer probes give as many times
+	}
+	if o.Probes || o.Pods.PerNode == 0 {
+		prepareHeap(len(c.nodes) * (1 + o.Pods.PerNode))
+	}
 	group, joins := errgroup.WithContext(c.watches)
 	group.SetLimit(o.Joining / o.crewsJoining())
 	for i, identity := range o.Identities {
 		group.Go(func() error {
-			n, err := c.connect(o.NodeName(o.First+i), identity)
+			n, err := c.newNode(o.First+i, identity)
 			if err != nil {
 				return err
 			}
@@ -76,17 +84,64 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 			if err := n.register(joins); err != nil {
 				return fmt.Errorf("register %s: %w", n.name, err)
 			}
-			c.writing.Go(func() { n.heartbeat.run(c.writes, c.RenewEvery) })
-			return keepWatching(c.watches, c.notes.count, n.watches()...)
+			c.writing.Go(func() { n.heartbeat.run(c.writes, renewEvery) })
+			if err := c.startPrograms(joins, n); err != nil {
+				return fmt.Errorf("start %s: %w", n.name, err)
+			}
+			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	c.writing.Go(func() { c.objectToMarks(c.writes) })
+	return nil
 }
 
-// Begin starts the nodes' statuses and the quiet namespace's Events.
+// Begin starts the nodes' statuses, their pods' changes of readiness and the quiet namespace's Events.
 func (c *Crew) Begin(struct{}, *struct{}) error {
-	c.writing.Go(func() { c.postStatuses(c.writes) })
-	c.writing.Go(func() { c.sendQuietEvents(c.writes) })
+	c.writing.Go(func() { c.postStatuses(c.changes) })
+	c.writing.Go(func() { c.changeReadiness(c.changes) })
+	c.writing.Go(func() { c.sendQuietEvents(c.changes) })
+	return nil
+}
+
+// StopChanges ends what Begin has started. The nodes still renew their Leases, and send what they owe.
+func (c *Crew) StopChanges(struct{}, *struct{}) error {
+	c.stopChanges()
+	return nil
+}
+
+// A Backlog counts what nodes have not caught up with.
+type Backlog struct {
+	Watches       int64 // that they need
+	ClosedWatches int64
+	// These have waited for longer than overdueAfter.
+	Statuses, Events int64
+}
+
+const overdueAfter = 2 * time.Second
+
+// Cleared reports whether the nodes have caught up.
+func (b Backlog) Cleared() bool { return b.ClosedWatches+b.Statuses+b.Events == 0 }
+
+// Add takes the backlog of other nodes.
+func (b *Backlog) Add(o Backlog) {
+	*b = Backlog{b.Watches + o.Watches, b.ClosedWatches + o.ClosedWatches, b.Statuses + o.Statuses, b.Events + o.Events}
+}
+
+// Backlog must follow Join.
+func (c *Crew) Backlog(_ struct{}, b *Backlog) error {
+	since := time.Now().Add(-overdueAfter)
+	for _, n := range c.nodes {
+		b.Add(Backlog{Statuses: n.kubelet.statuses.overdue(since), Events: n.kubelet.events.overdue(since)})
+		for _, i := range n.informers.running() {
+			b.Watches++
+			if !i.isOpen() {
+				b.ClosedWatches++
+			}
+		}
+	}
 	return nil
 }
 

@@ -18,21 +18,30 @@ import (
 	"k8s.io/client-go/rest"
 )
 
-// What a kubelet says of a container that crashes in a loop. {pod} stands for the pod.
-var reasons = []struct{ kind, reason, message string }{
-	{corev1.EventTypeWarning, "BackOff", "Back-off restarting failed container server in pod {pod}"},
-	{corev1.EventTypeNormal, "Pulled", `Container image "registry.example/shop/checkout:v2.41.0" already present on machine`},
-	{corev1.EventTypeNormal, "Created", "Created container: server"},
-	{corev1.EventTypeNormal, "Started", "Started container server"},
-	{corev1.EventTypeWarning, "Unhealthy", "Readiness probe failed: HTTP probe failed with statuscode: 503"},
+// A remark is what a kubelet says of a container. {pod} stands for the pod.
+type remark struct{ kind, reason, message string }
+
+var (
+	backOff   = remark{corev1.EventTypeWarning, "BackOff", "Back-off restarting failed container server in pod {pod}"}
+	pulled    = remark{corev1.EventTypeNormal, "Pulled", `Container image "registry.example/shop/checkout:v2.41.0" already present on machine`}
+	created   = remark{corev1.EventTypeNormal, "Created", "Created container: server"}
+	started   = remark{corev1.EventTypeNormal, "Started", "Started container server"}
+	unhealthy = remark{corev1.EventTypeWarning, "Unhealthy", "Readiness probe failed: HTTP probe failed with statuscode: 503"}
+	killing   = remark{corev1.EventTypeNormal, "Killing", "Stopping container server"}
+
+	ofACrashLoop = []remark{backOff, pulled, created, started, unhealthy}
+)
+
+// sendMadeUpEvent writes an Event about a pod that does not exist.
+func (n *node) sendMadeUpEvent(ctx context.Context, namespace string, v version, retries int) error {
+	ctx, cancel := call(ctx)
+	defer cancel()
+	return n.sendEvent(ctx, n.event(namespace, v), v, retries)
 }
 
 // sendEvent creates or patches an Event, and checks the answer.
-func (n *node) sendEvent(ctx context.Context, namespace string, v version, retries int) error {
-	ctx, cancel := call(ctx)
-	defer cancel()
-	event := n.event(namespace, v)
-	stored, err := n.decode(n.request(event, v).Namespace(namespace).Resource("events").MaxRetries(retries).Do(ctx))
+func (n *node) sendEvent(ctx context.Context, event *corev1.Event, v version, retries int) error {
+	stored, err := n.decode(n.request(event, v).Namespace(event.Namespace).Resource("events").MaxRetries(retries).Do(ctx))
 	switch {
 	case err == nil && (stored.Name != event.Name || versionOf(stored) != v || stored.Message != event.Message ||
 		stored.InvolvedObject != event.InvolvedObject || stored.UID == "" || revision(stored) == 0):
@@ -74,17 +83,24 @@ func (n *node) decode(answer rest.Result) (*corev1.Event, error) {
 	return &corev1.Event{ObjectMeta: e.ObjectMeta, EventTime: e.EventTime, Series: (*corev1.EventSeries)(e.Series), InvolvedObject: e.Regarding, Message: e.Note}, err
 }
 
+// event makes up a pod for every few of the node's Events.
 func (n *node) event(namespace string, v version) *corev1.Event {
-	id := sha256.Sum256(fmt.Append(nil, n.name, "/", v.event/len(reasons)))
+	id := sha256.Sum256(fmt.Append(nil, n.name, "/", v.event/len(ofACrashLoop)))
 	pod, uid := fmt.Sprintf("checkout-7d9f8b6c54-%x", id[16:21]), fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:16])
-	said, now := reasons[v.event%len(reasons)], metav1.Now()
+	about := containerReference(namespace, pod, types.UID(uid), fmt.Sprint(1_000_000+int(id[25])<<8+int(id[26])))
+	return n.eventAbout(about, ofACrashLoop[v.event%len(ofACrashLoop)], v)
+}
+
+func containerReference(namespace, pod string, uid types.UID, version string) corev1.ObjectReference {
+	return corev1.ObjectReference{APIVersion: "v1", Kind: "Pod", Namespace: namespace, Name: pod, UID: uid, ResourceVersion: version, FieldPath: "spec.containers{server}"}
+}
+
+func (n *node) eventAbout(pod corev1.ObjectReference, said remark, v version) *corev1.Event {
+	id, now := sha256.Sum256([]byte(pod.UID)), metav1.Now()
 	event := &corev1.Event{
-		ObjectMeta: metav1.ObjectMeta{Namespace: namespace, Name: fmt.Sprintf("%s.%x%08x", pod, id[21:25], v.event)},
-		InvolvedObject: corev1.ObjectReference{
-			APIVersion: "v1", Kind: "Pod", Namespace: namespace, Name: pod, UID: types.UID(uid),
-			ResourceVersion: fmt.Sprint(1_000_000 + int(id[25])<<8 + int(id[26])), FieldPath: "spec.containers{server}",
-		},
-		Type: said.kind, Reason: said.reason, Message: strings.Replace(said.message, "{pod}", pod+"_"+namespace+"("+uid+")", 1),
+		ObjectMeta:     metav1.ObjectMeta{Namespace: pod.Namespace, Name: fmt.Sprintf("%s.%x%08x", pod.Name, id[:4], v.event)},
+		InvolvedObject: pod,
+		Type:           said.kind, Reason: said.reason, Message: strings.Replace(said.message, "{pod}", pod.Name+"_"+pod.Namespace+"("+string(pod.UID)+")", 1),
 		ReportingController: "kubelet", ReportingInstance: n.name,
 	}
 	if n.load.MessageBytes > 0 {

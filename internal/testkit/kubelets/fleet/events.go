@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	quietNamespace = "quiet"
 	// repeating is how many of its latest Events a node repeats: those of a few pods that crash in a loop.
 	repeating = 8
 	// staleAfter is how long an Event may wait for its node's earlier ones before the node drops it.
@@ -23,13 +22,28 @@ const (
 	clientRetries = 10
 )
 
-// namespaces returns those that flood, and then the quiet one.
-func (l Load) namespaces() (names []string) {
-	for i := range l.Namespaces {
-		names = append(names, fmt.Sprint(l.own("rollout-"), i))
+// FloodNamespace takes a number below FloodNamespaces. The first has the pods that crash.
+func (l Load) FloodNamespace(number int) string { return fmt.Sprint(l.own("rollout-"), number) }
+
+// AppNamespaces returns those of the healthy pods.
+func (l Load) AppNamespaces() (names []string) {
+	const most = 4
+	for i := range min(most, l.Pods.PerNode) {
+		names = append(names, fmt.Sprint(l.own("apps-"), i))
 	}
-	return append(names, l.own(quietNamespace))
+	return names
 }
+
+// Namespaces returns all that the fleet makes.
+func (l Load) Namespaces() (names []string) {
+	for i := range l.FloodNamespaces {
+		names = append(names, l.FloodNamespace(i))
+	}
+	return append(append(names, l.AppNamespaces()...), l.QuietNamespace())
+}
+
+// QuietNamespace is that of a tenant who has no part in the trouble.
+func (l Load) QuietNamespace() string { return l.own("quiet") }
 
 // Flood has the nodes send the rollout's Events until then, and waits for their answers.
 // The nodes' rates are uneven: the busiest tenth send a third of all.
@@ -42,9 +56,10 @@ func (c *Crew) Flood(until time.Time, _ *struct{}) error {
 		total += weights[i]
 	}
 	var nodes sync.WaitGroup
-	namespaces := c.namespaces()
 	for i, n := range c.nodes {
-		nodes.Go(func() { n.flood(ctx, namespaces[(c.First+i)%c.Namespaces], c.EventRate*c.share()*weights[i]/total) })
+		nodes.Go(func() {
+			n.flood(ctx, c.FloodNamespace((c.First+i)%c.FloodNamespaces), c.EventRate*c.share()*weights[i]/total)
+		})
 	}
 	nodes.Wait()
 	return nil
@@ -77,8 +92,8 @@ func (n *node) flood(ctx context.Context, namespace string, rate float64) {
 		} else {
 			v = n.ledger.create(now)
 		}
-		err := n.sendEvent(ctx, namespace, v, 0)
-		outcome, why := judge(err)
+		err := n.sendMadeUpEvent(ctx, namespace, v, 0)
+		outcome, why := Judge(err)
 		n.ledger.answer(v, outcome)
 		n.notes.finish(record.Events, now, outcome, why)
 		if err == nil && v.count == 1 {
@@ -102,7 +117,7 @@ func (c *Crew) sendQuietEvents(ctx context.Context) {
 		n := c.nodes[rand.IntN(len(c.nodes))]
 		c.writing.Go(func() {
 			v := n.ledger.create(due)
-			outcome, why := judge(n.sendEvent(ctx, c.own(quietNamespace), v, clientRetries))
+			outcome, why := Judge(n.sendMadeUpEvent(ctx, c.QuietNamespace(), v, clientRetries))
 			n.ledger.answer(v, outcome)
 			c.notes.finish(record.Quiet, due, outcome, why)
 		})

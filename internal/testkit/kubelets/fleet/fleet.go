@@ -1,6 +1,7 @@
 // Package fleet plays kubelets with client-go, and checks every answer that they get.
 //
 // Each node has a certificate, one HTTP/2 connection, watches of its Node and its pods, a Lease, and Events.
+// With pods it has all of a kubelet's watches, tokens and statuses too, and a kube-proxy's watches on a second connection.
 // The nodes are divided among processes, a Crew in each. In the Fleet's own process an administrator watches
 // the Leases, Events and Nodes straight at an apiserver, and lists them at the end. It also watches the Leases at the store.
 package fleet
@@ -18,7 +19,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 	corev1 "k8s.io/api/core/v1"
-	rbacv1 "k8s.io/api/rbac/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/client-go/kubernetes"
@@ -41,26 +41,31 @@ const ProbeLeases = "probes' leases"
 
 const (
 	// callLimit is how long a node waits for an answer. It is a kubelet's limit for a renewal.
-	callLimit    = 10 * time.Second
-	nodesPerCrew = 250
+	callLimit      = 10 * time.Second
+	firstListLimit = 2 * time.Minute
+	// Nodes with pods have many times as much to do, so they come in smaller crews.
+	nodesPerCrew, nodesWithPodsPerCrew = 250, 50
 )
 
 // Load says what the nodes send.
 type Load struct {
 	// Part begins the names of the nodes and namespaces, if several fleets share a cluster.
-	Part       string        `json:"part,omitempty"`
-	Nodes      int           `json:"nodes"`
-	Joining    int           `json:"joining"` // how many nodes register at once
-	RenewEvery time.Duration `json:"renew_every_ns"`
-	PostEvery  time.Duration `json:"post_every_ns"` // how often a node posts its status
-	EventRate  float64       `json:"events_per_s"`
-	PatchShare float64       `json:"patch_share"` // of Event writes, once a node has Events to repeat
-	Namespaces int           `json:"namespaces"`  // that flood
-	QuietRate  float64       `json:"quiet_events_per_s"`
+	Part            string        `json:"part,omitempty"`
+	Nodes           int           `json:"nodes"`
+	Joining         int           `json:"joining"` // how many nodes register at once
+	RenewEvery      time.Duration `json:"renew_every_ns"`
+	PostEvery       time.Duration `json:"post_every_ns"` // how often a node posts its status
+	EventRate       float64       `json:"events_per_s"`
+	PatchShare      float64       `json:"patch_share"` // of Event writes, once a node has Events to repeat
+	FloodNamespaces int           `json:"namespaces"`
+	QuietRate       float64       `json:"quiet_events_per_s"`
 	// Impatient nodes send their next Event without waiting out a refusal's Retry-After, which client-go does.
 	Impatient   bool `json:"impatient"`
 	WatchEvents bool `json:"watch_events"`
 	Tokens      bool `json:"tokens"` // in place of certificates
+	// StreamingShare is that of the nodes whose watches begin with sendInitialEvents. The others list first.
+	StreamingShare float64 `json:"streaming_share"`
+	Pods           PodLoad `json:"pods"`
 
 	// A kubelet has none of these.
 	ReadLeases   bool `json:"read_leases"` // before each renewal
@@ -70,13 +75,28 @@ type Load struct {
 	MessageBytes int  `json:"message_bytes"` // added to each Event's message
 }
 
+// A PodLoad says what nodes do about pods.
+type PodLoad struct {
+	PerNode        int           `json:"per_node"` // on average
+	LongestBackoff time.Duration `json:"longest_backoff_ns"`
+	ReadinessRate  float64       `json:"readiness_changes_per_s"` // of healthy pods
+	AgentPath      string        `json:"agent_path"`              // what agents read, with its query
+}
+
+func (l Load) crewSize() int {
+	if l.Pods.PerNode > 0 {
+		return nodesWithPodsPerCrew
+	}
+	return nodesPerCrew
+}
+
 // own returns a name that no other part's fleet uses.
 func (l Load) own(name string) string { return strings.TrimPrefix(l.Part+"-"+name, "-") }
 
 // crewsJoining is how many crews register at once. They share Joining.
 func (l Load) crewsJoining() int {
 	const leastOfACrew = 8
-	return max(1, min(l.Joining/leastOfACrew, (l.Nodes+nodesPerCrew-1)/nodesPerCrew))
+	return max(1, min(l.Joining/leastOfACrew, (l.Nodes+l.crewSize()-1)/l.crewSize()))
 }
 
 // NodeName takes a number from 0 on.
@@ -107,20 +127,20 @@ type Fleet struct {
 	stopUpdating context.CancelFunc
 }
 
-// Join registers the nodes, which then renew their Leases and send a few Events until Audit or Close.
+// Join registers the nodes, which then renew their Leases and run the pods that they get, until Audit or Close.
 // The caller must Close the fleet, also after an error.
 func (f *Fleet) Join(ctx context.Context) error {
 	ctx, f.stop = context.WithCancel(ctx)
 	f.marked = make([]atomic.Bool, f.Nodes)
-	for _, name := range f.namespaces() {
+	for _, name := range f.Namespaces() {
 		if _, err := f.Admin.CoreV1().Namespaces().Create(ctx, &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: name}}, metav1.CreateOptions{}); err != nil {
 			return fmt.Errorf("create a namespace: %w", err)
 		}
 	}
-	if err := f.grantEventsAPI(ctx); err != nil {
-		return fmt.Errorf("let nodes write to events.k8s.io: %w", err)
+	if err := f.grantRights(ctx); err != nil {
+		return fmt.Errorf("give the nodes their rights: %w", err)
 	}
-	for first := 0; first < f.Nodes; first += nodesPerCrew {
+	for first := 0; first < f.Nodes; first += f.crewSize() {
 		if err := f.startCrew(ctx); err != nil {
 			return err
 		}
@@ -131,44 +151,49 @@ func (f *Fleet) Join(ctx context.Context) error {
 	var joins errgroup.Group
 	joins.SetLimit(f.crewsJoining())
 	for i, crew := range f.crews {
-		joins.Go(func() error { return f.order(crew, i*nodesPerCrew) })
+		joins.Go(func() error { return f.order(ctx, crew, i*f.crewSize()) })
 	}
 	if err := joins.Wait(); err != nil {
 		return err
 	}
-	if err := f.watchAsAdmin(ctx); err != nil {
-		return err
-	}
+	return f.watchAsAdmin(ctx)
+}
+
+// Begin starts the traffic of a calm cluster, which lasts until Audit.
+func (f *Fleet) Begin(ctx context.Context) {
 	f.inEachCrew(func(c *crewProcess) error { return c.call("Begin", struct{}{}, nil) })
 	ctx, f.stopUpdating = context.WithCancel(ctx)
 	f.updating.Go(func() { f.updateNodes(ctx) })
-	return nil
-}
-
-// grantEventsAPI gives nodes a right that Kubernetes does not, if the load needs it.
-func (f *Fleet) grantEventsAPI(ctx context.Context) error {
-	if !f.EventsAPI {
-		return nil
-	}
-	name := metav1.ObjectMeta{Name: "drill-events"}
-	_, roleErr := f.Admin.RbacV1().ClusterRoles().Create(ctx, &rbacv1.ClusterRole{
-		ObjectMeta: name, Rules: []rbacv1.PolicyRule{{APIGroups: []string{"events.k8s.io"}, Resources: []string{"events"}, Verbs: []string{"create", "patch"}}},
-	}, metav1.CreateOptions{})
-	_, err := f.Admin.RbacV1().ClusterRoleBindings().Create(ctx, &rbacv1.ClusterRoleBinding{
-		ObjectMeta: name, RoleRef: rbacv1.RoleRef{Kind: "ClusterRole", Name: name.Name}, Subjects: []rbacv1.Subject{{Kind: rbacv1.GroupKind, Name: "system:nodes"}},
-	}, metav1.CreateOptions{})
-	return errors.Join(roleErr, err)
 }
 
 // order has a crew's nodes join.
-func (f *Fleet) order(crew *crewProcess, first int) (err error) {
-	o := Orders{f.Load, f.Fronts, first, make([]Identity, min(nodesPerCrew, f.Nodes-first))}
+func (f *Fleet) order(ctx context.Context, crew *crewProcess, first int) (err error) {
+	o := Orders{f.Load, f.Fronts, first, make([]Identity, min(f.crewSize(), f.Nodes-first)), crew.probes}
 	for i := range o.Identities {
-		if o.Identities[i].TLS, o.Identities[i].Token, err = f.NodeCredentials(f.NodeName(first + i)); err != nil {
+		if o.Identities[i], err = f.identify(ctx, f.NodeName(first+i)); err != nil {
 			return err
 		}
 	}
 	return crew.call("Join", o, nil)
+}
+
+// RunAgents has an agent on each node read in a loop until then.
+func (f *Fleet) RunAgents(until time.Time) {
+	f.inEachCrew(func(c *crewProcess) error { return c.call("RunAgents", until, nil) })
+}
+
+// Backlog adds up that of all nodes.
+func (f *Fleet) Backlog() (total Backlog) {
+	var mu sync.Mutex
+	f.inEachCrew(func(c *crewProcess) error {
+		var b Backlog
+		err := c.call("Backlog", struct{}{}, &b)
+		mu.Lock()
+		defer mu.Unlock()
+		total.Add(b)
+		return err
+	})
+	return total
 }
 
 // Flood has the nodes send the rollout's Events until then, and waits for their answers.
@@ -202,7 +227,7 @@ func (f *Fleet) named(name string) (int, *crewProcess) {
 	if err != nil || i < 0 || i >= f.Nodes {
 		return 0, nil
 	}
-	return i, f.crews[i/nodesPerCrew]
+	return i, f.crews[i/f.crewSize()]
 }
 
 // call returns the context of one call. It outlasts ctx, so that a write's outcome is known when the drill ends.
@@ -210,8 +235,8 @@ func call(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), callLimit)
 }
 
-// judge says what an error means for a write. Only a 429 promises that it was not applied.
-func judge(err error) (outcome record.Outcome, why string) {
+// Judge says what an error means for a write. Only a 429 promises that it was not applied.
+func Judge(err error) (outcome record.Outcome, why string) {
 	status, answered := errors.AsType[*apierrors.StatusError](err)
 	switch {
 	case err == nil:
@@ -225,6 +250,12 @@ func judge(err error) (outcome record.Outcome, why string) {
 		err = errors.Unwrap(err)
 	}
 	return record.Unknown, err.Error()
+}
+
+// annotatedNumber reads an annotation, or returns 0.
+func annotatedNumber(object metav1.Object, key string) int64 {
+	n, _ := strconv.ParseInt(object.GetAnnotations()[key], 10, 64)
+	return n
 }
 
 // revision reads a resourceVersion, or returns 0.

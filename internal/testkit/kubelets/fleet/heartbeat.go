@@ -53,7 +53,7 @@ func (h *heartbeat) run(ctx context.Context, every time.Duration) {
 			h.notes.count(RepeatedUpdates)
 			err = h.update(ctx, at)
 		}
-		outcome, why := judge(err)
+		outcome, why := Judge(err)
 		h.notes.finish(record.Leases, due, outcome, why)
 	}
 }

@@ -2,85 +2,94 @@ package fleet
 
 import (
 	"context"
-	"math/rand/v2"
-	"net"
-	"net/http"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
-	utilnet "k8s.io/apimachinery/pkg/util/net"
 	coordinationclient "k8s.io/client-go/kubernetes/typed/coordination/v1"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
 	eventsclient "k8s.io/client-go/kubernetes/typed/events/v1"
 	"k8s.io/client-go/rest"
-	"k8s.io/client-go/transport"
 )
 
-// A node is one kubelet.
+// PartLabel is on each Node, with its fleet's Part.
+const PartLabel = "drill-part"
+
+// A node is one machine, with its kubelet and its kube-proxy.
 type node struct {
 	name      string
 	load      *Load
 	notes     *notebook
 	events    rest.Interface
 	core      *coreclient.CoreV1Client
+	proxy     *coreclient.CoreV1Client // nil without pods
 	heartbeat heartbeat
 	ledger    ledger
-	// The marks of the last update of its Node that was acknowledged, and of the last that its watch brought.
+	informers informers
+	kubelet   kubelet
+	// The marks of the last update of its Node that was acknowledged, and of the latest that its watch brought.
 	markStored, markSeen atomic.Int64
+	notReady             atomic.Bool // its Node says so
 }
 
-func (c *Crew) connect(name string, identity Identity) (*node, error) {
-	secured, err := rest.TLSConfigFor(&rest.Config{TLSClientConfig: identity.TLS})
-	if err != nil {
-		return nil, err
-	}
-	config := &rest.Config{Host: "https://" + c.Fronts[0], QPS: -1, ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf}}
-	if c.JSON {
-		config.ContentType = runtime.ContentTypeJSON
-	}
-	if c.HTTP1 {
-		secured.NextProtos = []string{"http/1.1"}
-	}
+func (c *Crew) newNode(number int, identity Identity) (*node, error) {
+	name := c.NodeName(number)
 	n := &node{name: name, load: &c.Load, notes: &c.notes, ledger: ledger{node: name, notes: &c.notes}}
-	client := &http.Client{Transport: transport.NewUserAgentRoundTripper("kubelet/drill", utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: c.dial}))}
-	if identity.Token != "" {
-		client.Transport = transport.NewBearerAuthRoundTripper(identity.Token, client.Transport)
-	}
-	if n.core, err = coreclient.NewForConfigAndClient(config, client); err != nil {
+	if err := n.connect(c, identity); err != nil {
 		return nil, err
 	}
-	if n.events = n.core.RESTClient(); c.EventsAPI {
-		events, err := eventsclient.NewForConfigAndClient(config, client)
-		if err != nil {
-			return nil, err
-		}
-		n.events = events.RESTClient()
-	}
-	coordination, err := coordinationclient.NewForConfigAndClient(config, client)
-	if err != nil {
-		return nil, err
-	}
-	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), notes: n.notes, readsFirst: c.ReadLeases}
+	// This spreads the nodes that stream evenly among the others.
+	streams := int(float64(number+1)*c.StreamingShare) > int(float64(number)*c.StreamingShare)
+	n.informers = informers{ctx: c.watches, node: name, notes: n.notes, streams: streams, mounted: map[mountedObject]*sharedInformer{}}
+	k := &n.kubelet
+	k.notes, k.informers, k.longestBackoff, k.address = n.notes, &n.informers, c.Pods.LongestBackoff, nodeAddress(number)
+	k.statuses, k.events, k.workers = newStatusQueue(k.client, n.notes), &eventQueue{node: n}, map[ObjectName]*podWorker{}
 	return n, nil
 }
 
-// dial stands for a load balancer: it connects to any front that accepts.
-func (c *Crew) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
-	for _, i := range rand.Perm(len(c.Fronts)) {
-		if conn, err = new(net.Dialer).DialContext(ctx, network, c.Fronts[i]); err == nil {
-			break
-		}
+func (n *node) connect(c *Crew, identity Identity) error {
+	shared, err := c.connect("kubelet", identity.Kubelet)
+	if err != nil {
+		return err
 	}
-	return conn, err
+	var coreErr, limitedErr error
+	n.core, coreErr = shared.core(noLimit)
+	n.kubelet.client, limitedErr = shared.core(kubeletRate)
+	events, eventsErr := eventsclient.NewForConfigAndClient(&shared.config, shared.client)
+	coordination, err := coordinationclient.NewForConfigAndClient(&shared.config, shared.client)
+	if err := errors.Join(coreErr, limitedErr, eventsErr, err); err != nil {
+		return err
+	}
+	if n.events = n.core.RESTClient(); c.EventsAPI {
+		n.events = events.RESTClient()
+	}
+	n.heartbeat = heartbeat{client: coordination.Leases(corev1.NamespaceNodeLease), notes: n.notes, readsFirst: c.ReadLeases}
+	if c.Pods.PerNode == 0 {
+		return nil
+	}
+	proxy, err := c.connect("kube-proxy", identity.ofPod(identity.ProxyToken))
+	if err != nil {
+		return err
+	}
+	n.proxy, err = proxy.core(proxyRate)
+	return err
 }
 
 func (n *node) register(ctx context.Context) error {
 	now := metav1.Now()
+	// Each pod asks for a tenth of a core and 128 MiB, and a node has room for twice its share and ten more.
+	room := int64(2*n.load.Pods.PerNode + 10)
+	capacity := corev1.ResourceList{
+		corev1.ResourcePods:   *resource.NewQuantity(room, resource.DecimalSI),
+		corev1.ResourceCPU:    *resource.NewMilliQuantity(100*room, resource.DecimalSI),
+		corev1.ResourceMemory: *resource.NewQuantity(128<<20*room, resource.BinarySI),
+	}
 	stored, err := n.core.Nodes().Create(ctx, &corev1.Node{
-		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{corev1.LabelHostname: n.name}},
-		Status: corev1.NodeStatus{Conditions: []corev1.NodeCondition{
+		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{corev1.LabelHostname: n.name, PartLabel: n.load.Part}},
+		Status: corev1.NodeStatus{Capacity: capacity, Conditions: []corev1.NodeCondition{
 			{Type: corev1.NodeReady, Status: corev1.ConditionTrue, Reason: "KubeletReady", LastHeartbeatTime: now, LastTransitionTime: now},
 		}},
 	}, metav1.CreateOptions{})
@@ -88,16 +97,31 @@ func (n *node) register(ctx context.Context) error {
 		return err
 	}
 	err = n.heartbeat.create(ctx, stored)
-	outcome, why := judge(err)
+	outcome, why := Judge(err)
 	n.notes.finish(Registrations, now.Time, outcome, why)
 	return err
 }
 
-func (n *node) watches() []*watcher {
-	return []*watcher{
-		{start: n.core.Nodes().Watch, selector: "metadata.name=" + n.name, see: n.seeNode},
-		{start: n.core.Pods("").Watch, selector: "spec.nodeName=" + n.name, see: func(pod metav1.Object) {
-			n.notes.wrong("%s was told of the pod %s, which nobody made", n.name, pod.GetName())
-		}},
+// startPrograms opens the node's watches, and waits until each has listed. A node without pods watches only its Node and its pods.
+func (c *Crew) startPrograms(ctx context.Context, n *node) error {
+	all, client := &n.informers, n.kubelet.client.RESTClient()
+	if n.proxy != nil {
+		n.kubelet.events.waiting = make(chan *podEvent, queuedEvents)
+		c.writing.Go(func() { n.kubelet.events.run(c.writes) })
+		c.writing.Go(func() { n.kubelet.statuses.run(c.writes) })
+		all.keepKubelets(client)
+		all.keepProxies(n.proxy.RESTClient())
 	}
+	all.keep(all.build(client, selecting("nodes", "", "", "metadata.name="+n.name), n.seeNode))
+	pods := all.build(client, selecting("pods", "", "", "spec.nodeName="+n.name), n.kubelet.seePod)
+	pods.gone = n.kubelet.forgetPod
+	all.keep(pods)
+	ctx, cancel := context.WithTimeout(ctx, firstListLimit)
+	defer cancel()
+	for _, i := range all.running() {
+		if !i.awaitSync(ctx) {
+			return fmt.Errorf("it could not list %v", i.selection)
+		}
+	}
+	return nil
 }

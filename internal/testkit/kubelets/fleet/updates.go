@@ -4,9 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
+	"slices"
 	"time"
 
+	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
@@ -14,9 +15,11 @@ import (
 )
 
 const (
-	// markAnnotation holds the time at which an update of a Node was sent, in nanoseconds.
-	markAnnotation = "drill-mark"
-	updateEvery    = 100 * time.Millisecond
+	// MarkAnnotation holds the time at which an administrator's update was sent, in nanoseconds.
+	MarkAnnotation = "drill-mark"
+	// EditsAnnotation counts the updates of a ConfigMap or a Secret, so that a node can tell if it has missed one.
+	EditsAnnotation = "drill-edits"
+	updateEvery     = 100 * time.Millisecond
 )
 
 // updateNodes marks Nodes at random, to show that their kubelets' watches are alive.
@@ -25,26 +28,29 @@ func (f *Fleet) updateNodes(ctx context.Context) {
 	for pause.For(ctx, updateEvery) {
 		name, now := f.NodeName(rand.IntN(f.Nodes)), time.Now()
 		flow.Offer(1, 0)
-		patch := fmt.Appendf(nil, `{"metadata":{"annotations":{%q:"%d"}}}`, markAnnotation, now.UnixNano())
+		patch := fmt.Appendf(nil, `{"metadata":{"annotations":{%q:"%d"}}}`, MarkAnnotation, now.UnixNano())
 		ctx, cancel := call(ctx)
 		_, err := f.Admin.CoreV1().Nodes().Patch(ctx, name, types.MergePatchType, patch, metav1.PatchOptions{})
 		cancel()
 		if node, c := f.named(name); err == nil {
 			c.tell(&c.news.Marks, Sighting{Node: node, Number: now.UnixNano()})
 		}
-		outcome, why := judge(err)
+		outcome, why := Judge(err)
 		flow.Finish(now, outcome, why)
 	}
 }
 
-func (n *node) seeNode(object metav1.Object) {
-	mark, _ := strconv.ParseInt(object.GetAnnotations()[markAnnotation], 10, 64) // 0 before the first update
-	switch before := n.markSeen.Swap(mark); {
-	case object.GetName() != n.name:
-		n.notes.wrong("the watch of %s brought %s", n.name, object.GetName())
-	case mark < before:
-		n.notes.wrong("the watch of %s went back to an older version", n.name)
-	case mark > before:
+func (n *node) seeNode(o object) {
+	n.notReady.Store(!isReady(o.(*corev1.Node)))
+	// An update that timed out may land after a later one.
+	if mark := annotatedNumber(o, MarkAnnotation); mark > n.markSeen.Load() {
+		n.markSeen.Store(mark)
 		n.notes.deliver(NodeUpdates, time.Since(time.Unix(0, mark)))
 	}
+}
+
+func isReady(node *corev1.Node) bool {
+	return !slices.ContainsFunc(node.Status.Conditions, func(c corev1.NodeCondition) bool {
+		return c.Type == corev1.NodeReady && c.Status != corev1.ConditionTrue
+	})
 }

@@ -17,15 +17,14 @@ import (
 // rewatchAfter is a reflector's first pause, which it stretches at random up to twice as long.
 const rewatchAfter = 800 * time.Millisecond
 
-// A watcher keeps one watch open, as an informer does.
+// A watcher keeps one of the administrator's watches open, as an informer does, and holds no objects.
 type watcher struct {
 	start func(context.Context, metav1.ListOptions) (watch.Interface, error)
 	// list reads the objects that exist, and returns their version. Without it the watch begins with those. They come
 	// in no order of versions, so that a watch which broke among them could not be resumed: only one of a single object, or of none, may do that.
-	list     func(context.Context) (version string, err error)
-	selector string
-	see      func(metav1.Object)
-	once     bool // it must see no change twice, so it ends where another would list again
+	list func(context.Context) (version string, err error)
+	see  func(metav1.Object)
+	once bool // it must see no change twice, so it ends where another would list again
 
 	stream  watch.Interface
 	version string // to resume from
@@ -48,7 +47,7 @@ func (w *watcher) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	w.stream, err = w.start(ctx, metav1.ListOptions{FieldSelector: w.selector, ResourceVersion: w.version, AllowWatchBookmarks: true})
+	w.stream, err = w.start(ctx, metav1.ListOptions{ResourceVersion: w.version, AllowWatchBookmarks: true})
 	return err
 }
 

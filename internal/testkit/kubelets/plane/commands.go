@@ -19,7 +19,7 @@ func (k *Kit) apiserverCommand(at Address, storeFlags []string) []string {
 	key := k.pair("server").key
 	return slices.Concat([]string{
 		"kube-apiserver", "--bind-address=" + at.Host, fmt.Sprint("--secure-port=", at.Port),
-		"--advertise-address=" + loopback, "--endpoint-reconciler-type=none", "--service-cluster-ip-range=10.0.0.0/24",
+		"--advertise-address=" + loopback, "--endpoint-reconciler-type=none", "--service-cluster-ip-range=10.96.0.0/16",
 		"--client-ca-file=" + k.authority.file,
 		"--requestheader-client-ca-file=" + k.pair("front-proxy-ca").cert, "--requestheader-allowed-names=front-proxy-client",
 		"--requestheader-username-headers=X-Remote-User", "--requestheader-group-headers=X-Remote-Group",
@@ -49,11 +49,16 @@ func (k *Kit) gatewayCommand(program string, at Address, storeFlags ...string) [
 	return slices.Concat(argv, k.servingFlags(), k.GatewayFlags)
 }
 
-// controllersCommand runs the node lifecycle controller, which marks silent nodes as not ready.
-func (k *Kit) controllersCommand() []string {
+// controllerCalls is the limit, a second, of the scheduler and of each controller. With their defaults of 20 to 50, that limit would be all that a drill measured.
+const controllerCalls = 1000
+
+// controllersCommand runs the controller that marks silent nodes as not ready, and those that a Deployment behind a Service needs.
+// One that is elected ends if it cannot renew its own Lease, so it needs somebody to start it again.
+func (k *Kit) controllersCommand(elected bool) []string {
 	return append([]string{
-		"kube-controller-manager", "--kubeconfig=" + k.kubeconfig(), "--leader-elect=false",
+		"kube-controller-manager", "--kubeconfig=" + k.kubeconfigOf(controllersUser), "--use-service-account-credentials", fmt.Sprint("--leader-elect=", elected),
 		"--bind-address=" + loopback, fmt.Sprint("--secure-port=", k.lastAPIServer().Next().Port),
-		"--controllers=node-lifecycle-controller", "--node-monitor-grace-period=" + Grace.String(),
+		"--controllers=node-lifecycle-controller,deployment-controller,replicaset-controller,endpointslice-controller,root-ca-certificate-publisher-controller",
+		"--node-monitor-grace-period=" + Grace.String(), fmt.Sprint("--kube-api-qps=", controllerCalls), fmt.Sprint("--kube-api-burst=", 2*controllerCalls),
 	}, k.servingFlags()...)
 }

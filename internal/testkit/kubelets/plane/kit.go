@@ -82,18 +82,26 @@ func newKit(servers Servers, dir string) (_ *Kit, err error) {
 	for _, address := range slices.Concat(k.APIServers, k.Gateways) {
 		hosts = append(hosts, address.Host)
 	}
-	admin := k.adminTLS()
 	return k, errors.Join(
 		proxies.issueFiles(k.pair("front-proxy-client"), holder{name: "front-proxy-client"}),
-		k.authority.issueFiles(k.pair("admin"), holder{name: "admin", groups: []string{"system:masters"}}),
 		k.authority.issueFiles(k.pair("server"), holder{name: "server", hosts: hosts}),
-		clientcmd.WriteToFile(clientcmdapi.Config{
-			Clusters:       map[string]*clientcmdapi.Cluster{"drill": {Server: "https://" + k.lastAPIServer().String(), CertificateAuthority: filepath.Base(admin.CAFile)}},
-			AuthInfos:      map[string]*clientcmdapi.AuthInfo{"admin": {ClientCertificate: filepath.Base(admin.CertFile), ClientKey: filepath.Base(admin.KeyFile)}},
-			Contexts:       map[string]*clientcmdapi.Context{"drill": {Cluster: "drill", AuthInfo: "admin"}},
-			CurrentContext: "drill",
-		}, k.kubeconfig()),
+		k.makeUser(adminUser, holder{name: "admin", groups: []string{"system:masters"}}),
+		k.makeUser(controllersUser, holder{name: "system:kube-controller-manager"}),
+		k.makeUser(schedulerUser, holder{name: "system:kube-scheduler"}),
 	)
+}
+
+// These name the files of the users that have a kubeconfig.
+const adminUser, controllersUser, schedulerUser = "admin", "controllers", "scheduler"
+
+func (k *Kit) makeUser(user string, h holder) error {
+	files := k.pair(user)
+	return errors.Join(k.authority.issueFiles(files, h), clientcmd.WriteToFile(clientcmdapi.Config{
+		Clusters:       map[string]*clientcmdapi.Cluster{"drill": {Server: "https://" + k.lastAPIServer().String(), CertificateAuthority: filepath.Base(k.authority.file)}},
+		AuthInfos:      map[string]*clientcmdapi.AuthInfo{user: {ClientCertificate: filepath.Base(files.cert), ClientKey: filepath.Base(files.key)}},
+		Contexts:       map[string]*clientcmdapi.Context{"drill": {Cluster: "drill", AuthInfo: user}},
+		CurrentContext: "drill",
+	}, k.kubeconfigOf(user)))
 }
 
 // lastAPIServer is the controller manager's, since a fault strikes the first.
@@ -113,18 +121,36 @@ func (k *Kit) Fronts() (fronts []string) {
 
 // Admin reaches an apiserver directly, as a member of system:masters.
 func (k *Kit) Admin(apiserver Address) (*kubernetes.Clientset, error) {
-	return kubernetes.NewForConfig(&rest.Config{
-		Host: "https://" + apiserver.String(), TLSClientConfig: k.adminTLS(), QPS: -1, DisableCompression: true,
+	return kubernetes.NewForConfig(clientConfig(apiserver, k.adminTLS()))
+}
+
+// User issues a certificate with no groups, and returns what its holder needs to reach an apiserver.
+func (k *Kit) User(name string, apiserver Address) (_ *rest.Config, err error) {
+	files := rest.TLSClientConfig{CAFile: k.authority.file, ServerName: loopback}
+	files.CertData, files.KeyData, err = k.authority.issue(holder{name: name})
+	return clientConfig(apiserver, files), err
+}
+
+func clientConfig(apiserver Address, files rest.TLSClientConfig) *rest.Config {
+	return &rest.Config{
+		Host: "https://" + apiserver.String(), TLSClientConfig: files, QPS: -1, DisableCompression: true,
 		ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf},
-	})
+	}
 }
 
 func (k *Kit) adminTLS() rest.TLSClientConfig {
-	return rest.TLSClientConfig{CAFile: k.authority.file, CertFile: k.pair("admin").cert, KeyFile: k.pair("admin").key}
+	return rest.TLSClientConfig{CAFile: k.authority.file, CertFile: k.pair(adminUser).cert, KeyFile: k.pair(adminUser).key}
 }
 
 func (k *Kit) path(name string) string { return filepath.Join(k.dir, name) }
 
 func (k *Kit) pair(name string) pair { return pair{k.path(name + ".crt"), k.path(name + ".key")} }
 
-func (k *Kit) kubeconfig() string { return k.path("kubeconfig") }
+func (k *Kit) kubeconfig() string { return k.kubeconfigOf(adminUser) }
+
+func (k *Kit) kubeconfigOf(user string) string {
+	if user == adminUser {
+		return k.path("kubeconfig")
+	}
+	return k.path(user + ".kubeconfig")
+}

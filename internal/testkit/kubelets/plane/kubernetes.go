@@ -37,10 +37,20 @@ func (p *Plane) startGateways(ctx context.Context) error {
 	return p.awaitPage(ctx, Gateway, "/readyz", rest.TLSClientConfig{}, pages...)
 }
 
-// StartControllers runs the controller manager.
-func (p *Plane) StartControllers(ctx context.Context) error {
-	if err := p.processes.start(Controllers, p.controllersCommand()...); err != nil {
+// startControllers runs the controller manager, and the scheduler if there will be pods.
+func (p *Plane) startControllers(ctx context.Context) error {
+	pods := p.options.Pods
+	if err := p.processes.start(Controllers, p.controllersCommand(pods)...); err != nil {
 		return err
+	}
+	if pods {
+		argv, err := p.schedulerCommand(true)
+		if err != nil {
+			return err
+		}
+		if err := p.processes.start(Scheduler, argv...); err != nil {
+			return err
+		}
 	}
 	return p.awaitPage(ctx, Controllers, "/healthz", rest.TLSClientConfig{CAFile: p.authority.file}, p.lastAPIServer().Next().String())
 }

@@ -82,10 +82,13 @@ func (k *Kit) Command(ctx context.Context, name, keyspace, gateway string) ([]st
 			return k.apiserverOnMachine(ctx, address, keyspace, store(trust.Admin, "operator"))
 		}
 	}
-	if name == string(Controllers) {
-		return k.controllersCommand(), nil
+	switch Role(name) {
+	case Controllers:
+		return k.controllersCommand(false), nil
+	case Scheduler:
+		return k.schedulerCommand(false)
 	}
-	return nil, fmt.Errorf("the drill has %d apiservers, %d gateways and the controllers, so %q is none of its servers: name one as in apiserver-1", len(k.APIServers), len(k.Gateways), name)
+	return nil, fmt.Errorf("the drill has %d apiservers, %d gateways, the controllers and the scheduler, so %q is none of its servers: name one as in apiserver-1", len(k.APIServers), len(k.Gateways), name)
 }
 
 // apiserverOnMachine uses the routers of the store's machine that has the same host, if there is one.

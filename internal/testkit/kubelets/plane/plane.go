@@ -1,5 +1,5 @@
 // Package plane runs a Kubernetes control plane on loopback, with TLS on every connection: a store,
-// unmodified apiservers and controller manager, and gateways. It also prepares one for separate machines.
+// unmodified apiservers, controller manager and scheduler, and gateways. It also prepares one for separate machines.
 package plane
 
 import (
@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"sync"
 
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/drill/record"
 )
 
 const loopback = "127.0.0.1"
@@ -17,7 +19,7 @@ const loopback = "127.0.0.1"
 // MostServers is how many apiservers a plane has ports for, and how many gateways.
 const MostServers = 32
 
-// Options say what to run. kube-apiserver and kube-controller-manager come from the PATH.
+// Options say what to run. Kubernetes' programs come from the PATH.
 type Options struct {
 	Keyspace    string // the store's program
 	ClusterFile string // for it, without a tls section; by default the standard layout
@@ -25,27 +27,34 @@ type Options struct {
 	Gateway     string // the gateway's program
 	Flags
 
-	APIServers, Gateways int
-	NodesWithTokens      []string
-	Manifests            []string        // files for `kubectl apply`
-	CPUs                 map[Role]string // lists for taskset
+	APIServers, Gateways          int
+	Pods                          bool  // there will be some
+	APIServerMemory, SmallGateway int64 // in bytes
+	NodesWithTokens               []string
+	Manifests                     []string        // files for `kubectl apply`
+	CPUs                          map[Role]string // lists for taskset
 }
 
-// A Plane is a running control plane. Only its Kit is safe for concurrent use.
+// A Plane is a running control plane. Until Stop, it is safe for concurrent use.
 type Plane struct {
 	*Kit
-	options   Options
-	processes processes
-	nextPort  int
-	ports     io.Closer
+	options     Options
+	processes   processes
+	nextPort    int
+	ports       io.Closer
+	recorder    record.Recorder
+	keeping     sync.WaitGroup
+	stopKeeping context.CancelFunc
 }
 
-// Start runs all but the controller manager in dir, and waits until they are ready.
+// Start runs the servers in dir, and waits until they are ready.
 func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 	if err := o.findPrograms(); err != nil {
 		return nil, err
 	}
 	p := &Plane{options: o, processes: processes{dir: dir, cpus: o.CPUs}}
+	kept, stopKeeping := context.WithCancel(ctx)
+	p.stopKeeping = stopKeeping
 	if p.nextPort, p.ports, err = host.ReservePorts(); err != nil {
 		return nil, err
 	}
@@ -63,18 +72,25 @@ func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 	if err == nil {
 		err = p.startGateways(ctx)
 	}
+	if err == nil {
+		err = p.startControllers(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, p.Stop())
 	}
+	p.keeping.Go(func() { p.keep(kept) })
 	return p, nil
 }
+
+// Take returns what has befallen the servers since the last call.
+func (p *Plane) Take() record.Sample { return p.recorder.Take() }
 
 func (o *Options) findPrograms() error {
 	store := o.Keyspace
 	if o.Etcd != "" {
 		store = o.Etcd
 	}
-	for _, program := range []string{"kube-apiserver", "kube-controller-manager", store} {
+	for _, program := range []string{"kube-apiserver", "kube-controller-manager", "kube-scheduler", store} {
 		if _, err := exec.LookPath(program); err != nil {
 			return fmt.Errorf("docs/kubelet-drill.md says how to install the drill's programs: %w", err)
 		}
@@ -84,6 +100,8 @@ func (o *Options) findPrograms() error {
 
 // Stop ends every process, and leaves the directory.
 func (p *Plane) Stop() error {
+	p.stopKeeping()
+	p.keeping.Wait()
 	p.processes.stop()
 	if p.options.Etcd != "" {
 		return p.ports.Close()

@@ -1,0 +1,67 @@
+package kubelets
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/keyspace.git/internal/testkit/kubelets/plane"
+)
+
+// A Case is one stretch of trouble, with calm before and after it. A drill plays its cases in turn, on one cluster.
+type Case struct {
+	Name    string        `json:"name"`
+	Flood   time.Duration `json:"flood_ns"` // how long the trouble lasts
+	Events  bool          `json:"events"`   // the nodes send Events of made-up pods, at the Load's rate
+	Rollout bool          `json:"rollout"`  // a Deployment gets an image that crashes, until the trouble ends
+	Agents  bool          `json:"agents"`   // an agent on each node reads in a loop
+	// Fault begins a fifth of the way into the trouble, and lasts until its end.
+	Fault plane.Fault `json:"fault,omitzero"`
+}
+
+// EventsCase is the one that needs no pods.
+const EventsCase = "events"
+
+var troubles = map[string]Case{
+	"calm":              {},
+	EventsCase:          {Events: true},
+	"rollout":           {Rollout: true},
+	"agents":            {Agents: true},
+	"frozen-apiservers": {Fault: plane.Fault{Action: plane.Pause, Victim: "apiservers"}},
+	"killed-apiserver":  {Fault: plane.Fault{Action: plane.Kill, Victim: "apiserver"}},
+	"restarted-gateway": {Fault: plane.Fault{Action: plane.Restart, Victim: "gateway"}},
+	"small-gateway":     {Fault: plane.Fault{Action: plane.Crowd, Victim: "gateway"}},
+}
+
+// Troubles lists the words of which a case's name is made.
+func Troubles() string { return strings.Join(slices.Sorted(maps.Keys(troubles)), ", ") }
+
+// ParseCase reads troubles that are joined by plus signs, and perhaps their length, as in rollout+killed-apiserver:90s.
+// The case has the given length and fault unless the text names its own.
+func ParseCase(text string, flood time.Duration, fault plane.Fault) (c Case, err error) {
+	name, length, hasLength := strings.Cut(text, ":")
+	c = Case{Name: name, Flood: flood}
+	if hasLength {
+		if c.Flood, err = time.ParseDuration(length); err != nil {
+			return c, fmt.Errorf("the case %q must end with a length, such as :45s", text)
+		}
+	}
+	for word := range strings.SplitSeq(name, "+") {
+		trouble, known := troubles[word]
+		switch {
+		case !known:
+			return c, fmt.Errorf("%q is no case: choose out of %s", word, Troubles())
+		case trouble.Fault != plane.Fault{} && c.Fault != plane.Fault{}:
+			return c, fmt.Errorf("the case %q has two faults, and may have one", text)
+		case trouble.Fault != plane.Fault{}:
+			c.Fault = trouble.Fault
+		}
+		c.Events, c.Rollout, c.Agents = c.Events || trouble.Events, c.Rollout || trouble.Rollout, c.Agents || trouble.Agents
+	}
+	if c.Fault == (plane.Fault{}) {
+		c.Fault = fault
+	}
+	return c, nil
+}

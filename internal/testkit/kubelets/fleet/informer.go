@@ -1,0 +1,156 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/rest"
+	"k8s.io/client-go/tools/cache"
+
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+// FirstLists counts the lists by which nodes' watches began. Any further one is one of record.Relists.
+// A watch that asks for initial events counts as a list.
+const FirstLists = "first lists"
+
+// An informer is one of a node's watches. client-go's own reflector keeps it open, so it backs off and lists again as a real node's does.
+// The informer counts what that costs.
+type informer struct {
+	mirror
+	client  rest.Interface
+	streams bool // it begins with sendInitialEvents, as clients do from 1.35 on
+	// shortestWatch is how long it asks a watch to last at least. 0 means client-go's default.
+	shortestWatch time.Duration
+	synced        chan struct{} // closed after the first list
+	stop          context.CancelFunc
+	verified      bool // by the audit, which alone uses this
+
+	state struct {
+		sync.Mutex
+		listed   bool      // it has asked for a list
+		open     bool      // it has a watch, and all the objects from before that
+		brokenAt time.Time // if its last watch broke, and it has no new one yet
+	}
+}
+
+// start runs the informer in the background, until ctx ends or stop is called.
+func (i *informer) start(ctx context.Context) {
+	ctx, i.stop = context.WithCancel(ctx)
+	i.synced = make(chan struct{})
+	closeSynced := sync.OnceFunc(func() { close(i.synced) })
+	i.replaced = func() {
+		closeSynced()
+		if i.streams {
+			i.noteOpen()
+		}
+	}
+	source := &cache.ListWatch{ListWithContextFunc: i.list, WatchFuncWithContext: i.watch}
+	reflector := cache.NewReflectorWithOptions(listerWatcher{source, i.streams}, watched[i.resource].example, &i.mirror,
+		cache.ReflectorOptions{Name: i.resource, MinWatchTimeout: i.shortestWatch})
+	go func() {
+		reflector.RunWithContext(ctx)
+		i.endBreak(record.Unsent, "the node needs the watch no more")
+	}()
+}
+
+type listerWatcher struct {
+	*cache.ListWatch
+	streams bool
+}
+
+// IsWatchListSemanticsUnSupported is how a reflector learns that it must list.
+func (l listerWatcher) IsWatchListSemanticsUnSupported() bool { return !l.streams }
+
+func (i *informer) list(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+	if o.Continue == "" {
+		i.countList()
+	}
+	return i.request(i.client, o).Do(ctx).Get()
+}
+
+func (i *informer) countList() {
+	i.state.Lock()
+	defer i.state.Unlock()
+	if i.state.listed {
+		i.notes.count(record.Relists)
+	} else {
+		i.notes.count(FirstLists)
+	}
+	i.state.listed = true
+}
+
+func (i *informer) watch(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
+	if o.SendInitialEvents != nil {
+		i.countList()
+	}
+	o.Watch = true
+	timeout := time.Duration(*o.TimeoutSeconds) * time.Second
+	due := time.Now().Add(timeout)
+	stream, err := i.request(i.client, o).Timeout(timeout).Watch(ctx)
+	if _, answered := stream.(*watch.StreamWatcher); !answered { // client-go makes an empty watch of a connection that failed
+		return stream, err
+	}
+	if o.SendInitialEvents == nil {
+		i.noteOpen()
+	}
+	return stoppedWatch{stream, func() { i.noteEnd(ctx.Err() == nil && time.Now().Before(due)) }}, nil
+}
+
+// A stoppedWatch tells when its reflector is done with it.
+type stoppedWatch struct {
+	watch.Interface
+	stopped func()
+}
+
+func (w stoppedWatch) Stop() {
+	w.Interface.Stop()
+	w.stopped()
+}
+
+func (i *informer) noteOpen() {
+	i.endBreak(record.Stored, "")
+	i.state.Lock()
+	defer i.state.Unlock()
+	i.state.open = true
+}
+
+func (i *informer) noteEnd(broken bool) {
+	i.state.Lock()
+	defer i.state.Unlock()
+	if broken && i.state.open {
+		i.state.brokenAt = time.Now()
+		i.notes.count(record.WatchBreaks)
+		i.notes.offer(record.Resumes, i.state.brokenAt)
+	}
+	i.state.open = false
+}
+
+func (i *informer) endBreak(outcome record.Outcome, why string) {
+	i.state.Lock()
+	defer i.state.Unlock()
+	if !i.state.brokenAt.IsZero() {
+		i.notes.finish(record.Resumes, i.state.brokenAt, outcome, why)
+	}
+	i.state.brokenAt = time.Time{}
+}
+
+func (i *informer) isOpen() bool {
+	i.state.Lock()
+	defer i.state.Unlock()
+	return i.state.open
+}
+
+// awaitSync reports false if ctx ends before the first list.
+func (i *informer) awaitSync(ctx context.Context) bool {
+	select {
+	case <-i.synced:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,253 @@
+package fleet
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apimachinery/pkg/util/strategicpatch"
+	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
+
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+// These are the flows of changes on a node, each timed until the apiserver has that change or a later one of the same pod.
+const (
+	HealthyStatuses  = "healthy pods' statuses"
+	CrashingStatuses = "crashing pods' statuses"
+	PodDeletions     = "pod deletions" // from when the container has stopped until the pod is gone
+)
+
+// StatusPatches counts the patches of pods' statuses that were stored. It is lower than the changes if nodes fall behind.
+const StatusPatches = "status patches stored"
+
+// repairEvery is how often a kubelet sends again what has failed, if no other change makes it do so sooner.
+const repairEvery = 10 * time.Second
+
+// A statusQueue sends a node's statuses as a kubelet does: one at a time, only the newest of each pod, and each by a GET and a PATCH.
+// It is safe for concurrent use.
+type statusQueue struct {
+	client coreclient.PodsGetter
+	notes  *notebook
+	wake   chan struct{}
+
+	mu   sync.Mutex
+	pods map[ObjectName]*podStatus
+}
+
+// A podStatus is what the queue knows of one pod.
+type podStatus struct {
+	uid     types.UID
+	flow    string
+	current container
+	unsent  []statusChange // the oldest first
+
+	watched  PodGist   // as the node's watch has it
+	revision int64     // the highest that an answer or the watch has had
+	learned  time.Time // when revision was last raised
+	deleted  time.Time // when its deletion was acknowledged
+}
+
+type statusChange struct {
+	flow string
+	at   time.Time
+}
+
+func newStatusQueue(client coreclient.PodsGetter, notes *notebook) *statusQueue {
+	return &statusQueue{client: client, notes: notes, wake: make(chan struct{}, 1), pods: map[ObjectName]*podStatus{}}
+}
+
+func (s *podStatus) learn(pod *corev1.Pod) {
+	if revision(pod) > s.revision {
+		s.revision, s.learned = revision(pod), time.Now()
+	}
+}
+
+// see takes a pod as the node's watch has brought it.
+func (q *statusQueue) see(pod *corev1.Pod) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	name := ObjectName{pod.Namespace, pod.Name}
+	if q.pods[name] == nil {
+		q.pods[name] = &podStatus{uid: pod.UID, flow: HealthyStatuses}
+		if crashes(pod) {
+			q.pods[name].flow = CrashingStatuses
+		}
+	}
+	q.pods[name].watched = gistOf(&pod.Status)
+	q.pods[name].learn(pod)
+}
+
+// forget drops a pod that is gone. The watch may say so before the answer to the node's own DELETE does.
+func (q *statusQueue) forget(name ObjectName) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.finishLocked(q.pods[name], len(q.pods[name].unsent))
+	delete(q.pods, name)
+}
+
+func (q *statusQueue) finishLocked(s *podStatus, changes int) {
+	changes = min(changes, len(s.unsent)) // forget may have come first
+	for _, change := range s.unsent[:changes] {
+		q.notes.finish(change.flow, change.at, record.Stored, "")
+	}
+	s.unsent = slices.Delete(s.unsent, 0, changes)
+}
+
+// set takes the new state of a pod's container.
+func (q *statusQueue) set(name ObjectName, c container) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	s := q.pods[name]
+	if s == nil {
+		return
+	}
+	c.changed = time.Now()
+	change := statusChange{s.flow, c.changed}
+	if c.stage == stopped {
+		change.flow = PodDeletions
+	}
+	s.current, s.unsent = c, append(s.unsent, change)
+	q.notes.offer(change.flow, change.at)
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run sends until ctx ends. After a failure it goes on to the next pod.
+func (q *statusQueue) run(ctx context.Context) {
+	repairs := time.NewTicker(repairEvery)
+	defer repairs.Stop()
+	for {
+		repair := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.wake:
+		case <-repairs.C:
+			repair = true
+		}
+		for _, update := range q.due(repair) {
+			err := q.send(ctx, update)
+			if err != nil {
+				_, why := Judge(err)
+				q.notes.count("status calls that failed with " + why)
+			}
+		}
+	}
+}
+
+// A statusUpdate is a pod's state at the moment when a round of sending began.
+type statusUpdate struct {
+	ObjectName
+	of      *podStatus
+	state   container
+	changes int // how many of the pod's unsent changes it covers
+}
+
+// due returns the pods that have changed. A repair adds those whose status somebody else has changed.
+func (q *statusQueue) due(repair bool) (updates []statusUpdate) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for name, s := range q.pods {
+		if len(s.unsent) > 0 || repair && s.current.stage != 0 && s.deleted.IsZero() && s.watched != s.current.gist() {
+			updates = append(updates, statusUpdate{name, s, s.current, len(s.unsent)})
+		}
+	}
+	return updates
+}
+
+func (q *statusQueue) send(ctx context.Context, u statusUpdate) error {
+	pods := q.client.Pods(u.Namespace)
+	q.mu.Lock()
+	known := u.of.revision
+	q.mu.Unlock()
+	pod, err := pods.Get(ctx, u.Name, metav1.GetOptions{})
+	if err != nil {
+		return err
+	}
+	if pod.UID != u.of.uid || revision(pod) < known {
+		q.notes.wrong("a get of the pod %v found version %d of %s, after version %d of %s", u.ObjectName, revision(pod), pod.UID, known, u.of.uid)
+	}
+	if pod, err = q.patch(ctx, pod, u.state); err != nil {
+		return err
+	}
+	if u.state.stage == stopped {
+		err := pods.Delete(ctx, u.Name, metav1.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: metav1.NewUIDPreconditions(string(pod.UID))})
+		if err != nil && !apierrors.IsNotFound(err) {
+			return err
+		}
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	u.of.learn(pod)
+	q.finishLocked(u.of, u.changes)
+	if u.state.stage == stopped {
+		u.of.deleted = time.Now()
+	}
+	return nil
+}
+
+// patch sends the difference between a pod's status and its container's state, if there is any, and returns the pod as it then is.
+func (q *statusQueue) patch(ctx context.Context, pod *corev1.Pod, state container) (*corev1.Pod, error) {
+	before, beforeErr := json.Marshal(corev1.Pod{Status: pod.Status})
+	after, afterErr := json.Marshal(corev1.Pod{ObjectMeta: metav1.ObjectMeta{UID: pod.UID}, Status: state.statusOf(pod)})
+	patch, err := strategicpatch.CreateTwoWayMergePatch(before, after, corev1.Pod{})
+	if err := errors.Join(beforeErr, afterErr, err); err != nil {
+		return nil, err
+	}
+	if string(patch) == fmt.Sprintf(`{"metadata":{"uid":%q}}`, pod.UID) {
+		return pod, nil
+	}
+	stored, err := q.client.Pods(pod.Namespace).Patch(ctx, pod.Name, types.StrategicMergePatchType, patch, metav1.PatchOptions{}, "status")
+	if err != nil {
+		return nil, err
+	}
+	q.notes.count(StatusPatches)
+	// A patch has the container's whole status or none of it. Only in the first case can no other write have a part in the answer.
+	sent := state.gist().Container
+	if stored.UID != pod.UID || revision(stored) < revision(pod) || sent != gistOf(&pod.Status).Container && sent != gistOf(&stored.Status).Container {
+		q.notes.wrong("the patch %s of the pod %s was answered with %v", patch, pod.Name, stored.Status)
+	}
+	return stored, nil
+}
+
+// overdue counts the pods with a change that has waited since before then.
+func (q *statusQueue) overdue(since time.Time) (n int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, s := range q.pods {
+		if len(s.unsent) > 0 && s.unsent[0].at.Before(since) {
+			n++
+		}
+	}
+	return n
+}
+
+// audit takes a consistent list of pods that was asked for at that time. It counts the node's pods whose status there is not the node's.
+func (q *statusQueue) audit(list []Summary, asked time.Time) (stale int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, listed := range list {
+		s := q.pods[listed.ObjectName]
+		switch {
+		case s == nil:
+		case listed.Revision < s.revision && s.learned.Before(asked):
+			q.notes.wrong("version %d of the pod %v is lost: a later list has version %d", s.revision, listed.ObjectName, listed.Revision)
+		case !s.deleted.IsZero() && s.deleted.Before(asked):
+			q.notes.wrong("the deletion of the pod %v was acknowledged, and a later list has the pod", listed.ObjectName)
+		case listed.Status != s.current.gist():
+			stale++
+		}
+	}
+	return stale
+}

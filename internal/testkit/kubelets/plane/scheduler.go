@@ -1,0 +1,22 @@
+package plane
+
+import (
+	"fmt"
+	"os"
+)
+
+// The scheduler is tuned as for a large cluster. Its default spreading looks at every pod of the cluster for each one that it places.
+const schedulerConfig = `apiVersion: kubescheduler.config.k8s.io/v1
+kind: KubeSchedulerConfiguration
+clientConnection: {kubeconfig: %q, qps: %d, burst: %d}
+leaderElection: {leaderElect: %t}
+percentageOfNodesToScore: 1
+profiles: [{plugins: {multiPoint: {disabled: [{name: PodTopologySpread}]}}}]
+`
+
+// schedulerCommand also writes the scheduler's file, which has this machine's path of the kit.
+func (k *Kit) schedulerCommand(elected bool) ([]string, error) {
+	file := k.path("scheduler.yaml")
+	config := fmt.Appendf(nil, schedulerConfig, k.kubeconfigOf(schedulerUser), controllerCalls, 2*controllerCalls, elected)
+	return []string{"kube-scheduler", "--config=" + file, "--secure-port=0"}, os.WriteFile(file, config, 0o600)
+}
