@@ -58,11 +58,11 @@ func (all *informers) keepKubelets(client rest.Interface) {
 
 // keepProxies starts kube-proxy's watches.
 func (all *informers) keepProxies(client rest.Interface) {
-	const notHeadless, notOfOtherProxies = "!" + corev1.IsHeadlessService, "!service.kubernetes.io/service-proxy-name"
+	const proxied = "!" + corev1.IsHeadlessService + ",!service.kubernetes.io/service-proxy-name"
 	all.keep(all.build(client, selecting("nodes", "", "", "metadata.name="+all.node), nil))
-	all.keep(all.build(client, selecting("services", "", notOfOtherProxies, "spec.clusterIP!=None"), nil))
-	all.keep(all.build(client, selecting("endpointslices", "", notHeadless, ""), nil))
-	all.keep(all.build(client, selecting("servicecidrs", "", "", ""), nil))
+	all.keep(all.build(client, selecting("services", "", proxied, "spec.clusterIP!=None"), nil))
+	all.keep(all.build(client, selecting("endpointslices", "", proxied, ""), nil))
+	all.keep(all.build(client, selecting("servicecidrs", "", proxied, ""), nil))
 }
 
 // mount returns the watch of an object, which the node's pods share. The caller must unmount it.

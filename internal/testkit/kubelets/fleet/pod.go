@@ -69,6 +69,7 @@ func (w *podWorker) run(ctx context.Context) {
 	if w.state.stage == running {
 		w.say(killing)
 	}
+	w.enter(w.state.stage, w.state.ready) // the deletion has raised the pod's generation, which the status names
 	time.Sleep(rand.N(relistEvery))
 	if w.state.latest.finished.IsZero() {
 		w.state.latest.finished = time.Now()
@@ -184,16 +185,26 @@ func (w *podWorker) crashInALoop(ctx context.Context) {
 }
 
 // backOff returns at the first look at the pod after its delay has passed. It reports false if ctx ends first.
+// The status says that the container waits from the second look on. A probe's result brings that look forward.
 func (w *podWorker) backOff(ctx context.Context) bool {
+	if w.state.backoff == 0 {
+		return true
+	}
 	interval := min(syncEvery, w.state.backoff)
-	for looks := 0; time.Since(w.state.latest.finished) < w.state.backoff; looks++ {
-		if looks == 1 {
-			w.enter(backingOff, false)
-		}
+	for look := 1; ; look++ {
 		w.say(backOff)
-		if !pause.For(ctx, interval+rand.N(interval/2)) {
+		wait := interval + rand.N(interval/2)
+		if look == 1 && w.hasProbe {
+			wait = relistEvery
+		}
+		if !pause.For(ctx, wait) {
 			return false
 		}
+		if look == 1 {
+			w.enter(backingOff, false)
+		}
+		if time.Since(w.state.latest.finished) >= w.state.backoff {
+			return true
+		}
 	}
-	return true
 }

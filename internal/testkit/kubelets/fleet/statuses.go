@@ -167,23 +167,15 @@ func (q *statusQueue) due(repair bool) (updates []statusUpdate) {
 }
 
 func (q *statusQueue) send(ctx context.Context, u statusUpdate) error {
-	pods := q.client.Pods(u.Namespace)
-	q.mu.Lock()
-	known := u.of.revision
-	q.mu.Unlock()
-	pod, err := pods.Get(ctx, u.Name, metav1.GetOptions{})
+	pod, err := q.get(ctx, u)
 	if err != nil {
 		return err
-	}
-	if pod.UID != u.of.uid || revision(pod) < known {
-		q.notes.wrong("a get of the pod %v found version %d of %s, after version %d of %s", u.ObjectName, revision(pod), pod.UID, known, u.of.uid)
 	}
 	if pod, err = q.patch(ctx, pod, u.state); err != nil {
 		return err
 	}
 	if u.state.stage == stopped {
-		err := pods.Delete(ctx, u.Name, metav1.DeleteOptions{GracePeriodSeconds: new(int64(0)), Preconditions: metav1.NewUIDPreconditions(string(pod.UID))})
-		if err != nil && !apierrors.IsNotFound(err) {
+		if err := q.delete(ctx, u); err != nil && !apierrors.IsNotFound(err) {
 			return err
 		}
 	}
@@ -195,6 +187,27 @@ func (q *statusQueue) send(ctx context.Context, u statusUpdate) error {
 		u.of.deleted = time.Now()
 	}
 	return nil
+}
+
+func (q *statusQueue) get(ctx context.Context, u statusUpdate) (*corev1.Pod, error) {
+	q.mu.Lock()
+	known := u.of.revision
+	q.mu.Unlock()
+	pod, err := q.client.Pods(u.Namespace).Get(ctx, u.Name, metav1.GetOptions{})
+	if err == nil && (pod.UID != u.of.uid || revision(pod) < known) {
+		q.notes.wrong("a get of the pod %v found version %d of %s, after version %d of %s", u.ObjectName, revision(pod), pod.UID, known, u.of.uid)
+	}
+	return pod, err
+}
+
+// delete reads the pod once more first, as a kubelet does.
+func (q *statusQueue) delete(ctx context.Context, u statusUpdate) error {
+	if _, err := q.get(ctx, u); err != nil {
+		return err
+	}
+	return q.client.Pods(u.Namespace).Delete(ctx, u.Name, metav1.DeleteOptions{
+		GracePeriodSeconds: new(int64(0)), Preconditions: metav1.NewUIDPreconditions(string(u.of.uid)),
+	})
 }
 
 // patch sends the difference between a pod's status and its container's state, if there is any, and returns the pod as it then is.
