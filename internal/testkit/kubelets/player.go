@@ -98,6 +98,7 @@ func (p *player) record(ctx context.Context, length time.Duration) {
 		}
 		second, sample := len(p.seconds), p.take()
 		sample.Store = p.meter.Read()
+		p.nodes.Balance(frontsOf(p.kit, p.gauges.Read()))
 		p.seconds.Add(second, sample)
 		fmt.Fprintln(p.Progress, report.Progress(p.seconds, second))
 	}

@@ -104,10 +104,10 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 		return nil, err
 	}
 	nodes := &fleet.Fleet{Load: o.Load, CrewCommand: o.CrewCommand, ProbeCPUs: o.ProbeCPUs, Cluster: fleet.Cluster{
-		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: kit.Fronts(), NodeCredentials: kit.NodeCredentials,
+		Admin: admin, APIServer: apiserver.String(), LeaseStore: store, StorePrefix: prefix, Fronts: frontsOf(kit, nil), NodeCredentials: kit.NodeCredentials,
 	}}
 	p := &player{Rollout: o, kit: kit, nodes: nodes, operator: &operator.Operator{
-		Workload: o.Workload, Load: o.Load, Admin: admin, UserConfig: user, Fronts: kit.Fronts(),
+		Workload: o.Workload, Load: o.Load, Admin: admin, UserConfig: user, DialFront: nodes.Dial,
 	}}
 	fmt.Fprintf(o.Progress, "Registering %d nodes.\n", o.Load.Nodes)
 	err = nodes.Join(ctx)
@@ -120,6 +120,15 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 	}
 	p.meter = plane.NewMeter(nodes.PIDs())
 	return p, nil
+}
+
+// frontsOf takes a front for ready if it has no reading.
+func frontsOf(kit *plane.Kit, readings plane.Readings) (fronts []fleet.Front) {
+	for server, address := range kit.Fronts() {
+		reading, read := readings[server]
+		fronts = append(fronts, fleet.Front{Address: address, Unready: read && !reading.Ready, Connections: reading.Connections})
+	}
+	return fronts
 }
 
 // startPods returns once all are ready, and the nodes have sent all that they have to say of it.

@@ -1,9 +1,6 @@
 package fleet
 
 import (
-	"context"
-	"math/rand/v2"
-	"net"
 	"net/http"
 
 	"k8s.io/apimachinery/pkg/runtime"
@@ -54,14 +51,14 @@ func (c *Crew) connect(program string, as Credentials) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := rest.Config{Host: "https://" + c.Fronts[0], QPS: noLimit.perSecond, ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf}}
+	config := rest.Config{Host: "https://" + c.Fronts[0].Address, QPS: noLimit.perSecond, ContentConfig: rest.ContentConfig{ContentType: runtime.ContentTypeProtobuf}}
 	if c.JSON {
 		config.ContentType = runtime.ContentTypeJSON
 	}
 	if c.HTTP1 {
 		secured.NextProtos = []string{"http/1.1"}
 	}
-	sockets := utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: DialAny(c.Fronts)})
+	sockets := utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: c.balancer.dial})
 	client := &http.Client{Transport: transport.NewUserAgentRoundTripper(program+"/drill", sockets)}
 	if as.Token != "" {
 		client.Transport = transport.NewBearerAuthRoundTripper(as.Token, client.Transport)
@@ -73,16 +70,4 @@ func (c *connection) core(rate callRate) (*coreclient.CoreV1Client, error) {
 	config := c.config
 	config.QPS, config.Burst = rate.perSecond, rate.burst
 	return coreclient.NewForConfigAndClient(&config, c.client)
-}
-
-// DialAny stands for a load balancer: it connects to any of the addresses that accepts.
-func DialAny(addresses []string) func(ctx context.Context, network, _ string) (net.Conn, error) {
-	return func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
-		for _, i := range rand.Perm(len(addresses)) {
-			if conn, err = new(net.Dialer).DialContext(ctx, network, addresses[i]); err == nil {
-				break
-			}
-		}
-		return conn, err
-	}
 }

@@ -21,8 +21,9 @@ import (
 // Real nodes share no heap. In one process for all, a collection would make thousands late together, and so would the page faults of doing without.
 type Crew struct {
 	Orders
-	notes notebook
-	nodes []*node
+	notes    notebook
+	nodes    []*node
+	balancer balancer
 
 	// Each of these ends before the one before it. Changes are what nodes do of their own accord.
 	watches, writes, changes context.Context
@@ -53,7 +54,7 @@ type pipes struct {
 // Orders say which nodes a crew plays.
 type Orders struct {
 	Load       // of the whole fleet
-	Fronts     []string
+	Fronts     []Front
 	First      int // the number of its first node
 	Identities []Identity
 	Probes     bool // the crew has cores of its own
@@ -65,6 +66,7 @@ func (o *Orders) share() float64 { return float64(len(o.Identities)) / float64(o
 // Join registers the nodes, which then renew their Leases.
 func (c *Crew) Join(o Orders, _ *struct{}) error {
 	c.Orders, c.nodes = o, make([]*node, len(o.Identities))
+	c.balancer.update(o.Fronts, o.crewCount())
 	renewEvery := c.RenewEvery
 	if o.Probes {
 		renewEvery /= time.Duration(nodesPerCrew / o.crewSize()) // so that fewer probes give as many times

@@ -90,13 +90,15 @@ func (l Load) crewSize() int {
 	return nodesPerCrew
 }
 
+func (l Load) crewCount() int { return (l.Nodes + l.crewSize() - 1) / l.crewSize() }
+
 // own returns a name that no other part's fleet uses.
 func (l Load) own(name string) string { return strings.TrimPrefix(l.Part+"-"+name, "-") }
 
 // crewsJoining is how many crews register at once. They share Joining.
 func (l Load) crewsJoining() int {
 	const leastOfACrew = 8
-	return max(1, min(l.Joining/leastOfACrew, (l.Nodes+l.crewSize()-1)/l.crewSize()))
+	return max(1, min(l.Joining/leastOfACrew, l.crewCount()))
 }
 
 // NodeName takes a number from 0 on.
@@ -108,7 +110,7 @@ type Cluster struct {
 	APIServer       string // the administrator's
 	LeaseStore      *clientv3.Client
 	StorePrefix     string
-	Fronts          []string // addresses, over which the nodes spread as behind a load balancer
+	Fronts          []Front
 	NodeCredentials func(node string) (files rest.TLSClientConfig, token string, err error)
 }
 
@@ -120,6 +122,7 @@ type Fleet struct {
 	ProbeCPUs   string   // for the first crew alone, as a list for taskset
 
 	recorder     record.Recorder
+	balancer     balancer
 	crews        []*crewProcess
 	marked       []atomic.Bool // by node: it is not ready, or may be
 	stop         context.CancelFunc
@@ -131,6 +134,7 @@ type Fleet struct {
 // The caller must Close the fleet, also after an error.
 func (f *Fleet) Join(ctx context.Context) error {
 	ctx, f.stop = context.WithCancel(ctx)
+	f.balancer.update(f.Fronts, 1)
 	f.marked = make([]atomic.Bool, f.Nodes)
 	for _, name := range f.Namespaces() {
 		if _, err := f.Admin.CoreV1().Namespaces().Create(ctx, &corev1.Namespace{ObjectMeta: metav1.ObjectMeta{Name: name}}, metav1.CreateOptions{}); err != nil {
@@ -140,7 +144,7 @@ func (f *Fleet) Join(ctx context.Context) error {
 	if err := f.grantRights(ctx); err != nil {
 		return fmt.Errorf("give the nodes their rights: %w", err)
 	}
-	for first := 0; first < f.Nodes; first += f.crewSize() {
+	for range f.crewCount() {
 		if err := f.startCrew(ctx); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -46,7 +47,7 @@ type Operator struct {
 	// Admin is exempt from fairness. It sets the cluster up, and observes it. All that is timed is done as the User.
 	Admin      kubernetes.Interface
 	UserConfig *rest.Config // for an apiserver
-	Fronts     []string     // the addresses that nodes use
+	DialFront  func(ctx context.Context, network, address string) (net.Conn, error)
 
 	recorder record.Recorder
 	user     kubernetes.Interface

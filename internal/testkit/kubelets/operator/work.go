@@ -45,7 +45,7 @@ func (o *Operator) Work(ctx context.Context, until <-chan struct{}) {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
 	atFront := rest.CopyConfig(o.UserConfig)
-	atFront.Dial = fleet.DialAny(o.Fronts)
+	atFront.Dial = o.DialFront
 	work.Go(func() {
 		for pause.For(working, listEvery) {
 			work.Go(func() { o.timed(ListsAtFront, func() error { return listNamespaces(ctx, atFront) }) })

@@ -107,14 +107,15 @@ func (k *Kit) makeUser(user string, h holder) error {
 // lastAPIServer is the controller manager's, since a fault strikes the first.
 func (k *Kit) lastAPIServer() Address { return k.APIServers[len(k.APIServers)-1] }
 
-// Fronts returns the addresses for nodes: the gateways', or the apiservers' if there is no gateway.
-func (k *Kit) Fronts() (fronts []string) {
-	addresses := k.Gateways
+// Fronts returns the addresses for nodes, by the servers' names: the gateways', or the apiservers' if there is no gateway.
+func (k *Kit) Fronts() map[string]string {
+	role, addresses := Gateway, k.Gateways
 	if len(addresses) == 0 {
-		addresses = k.APIServers
+		role, addresses = APIServer, k.APIServers
 	}
-	for _, address := range addresses {
-		fronts = append(fronts, address.String())
+	fronts := map[string]string{}
+	for i, address := range addresses {
+		fronts[role.numbered(i)] = address.String()
 	}
 	return fronts
 }
