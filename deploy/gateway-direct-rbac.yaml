@@ -8,7 +8,8 @@ rules:
   - apiGroups: [admissionregistration.k8s.io]
     resources: [mutatingwebhookconfigurations, validatingwebhookconfigurations, mutatingadmissionpolicies, validatingadmissionpolicies]
     verbs: [list, watch]
-  - {nonResourceURLs: [/metrics], verbs: [get]}
+  - {apiGroups: [rbac.authorization.k8s.io], resources: [clusterroles, clusterrolebindings], verbs: [list, watch]}
+  - {nonResourceURLs: [/metrics, /metrics/slis], verbs: [get]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -39,4 +40,4 @@ spec:
   rules:
     - subjects: [{kind: User, user: {name: keyspace-gateway}}, {kind: User, user: {name: "keyspace-gateway:probe"}}]
       resourceRules: [{apiGroups: ["*"], resources: ["*"], verbs: ["*"], namespaces: ["*"], clusterScope: true}]
-      nonResourceRules: [{nonResourceURLs: [/version, /metrics, /apis/*], verbs: [get]}]
+      nonResourceRules: [{nonResourceURLs: [/version, /metrics, /metrics/slis, /apis/*], verbs: [get]}]

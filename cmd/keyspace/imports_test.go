@@ -111,7 +111,7 @@ var mayImport = map[string]string{
 	"awake":        "",
 	"h2":           "awake poll warm",
 	"upstream":     "apicall debt identity pause",
-	"clearance":    "upstream",
+	"clearance":    "store upstream",
 	"objects":      "",
 	"store":        "debt etcdwire pause rpc",
 	"finder":       "objects store upstream",

@@ -163,18 +163,6 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		time.Sleep(clearance.Freshness + 2*time.Second)
 		eventually(t, 20*time.Second, "a direct write", func() bool { return d.way(t, "lease", func() error { return d.renew(t.Context()) }) == "direct" })
 	})
-	t.Run("AllFreeze", func(t *testing.T) {
-		for _, apiserver := range d.plane.processes {
-			must(t, apiserver.Signal(syscall.SIGSTOP))
-			defer func() { must(t, apiserver.Signal(syscall.SIGCONT)) }()
-		}
-		time.Sleep(clearance.Freshness + time.Second)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if d.createEvent(ctx, shop) == nil {
-			t.Error("an Event was stored on stale evidence")
-		}
-	})
 	t.Run("RevokedRole", func(t *testing.T) {
 		restart(t, "does not let every node update leases", "--authorization-mode=RBAC")
 		d.awaitWays(t, refused, refused)
@@ -183,9 +171,17 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		d.run(t, "create clusterrolebinding all --clusterrole system:node --group system:nodes")
 		d.awaitWays(t, "direct", "direct")
 		d.run(t, "delete clusterrolebinding one all")
+		for _, apiserver := range d.plane.processes[len(d.plane.processes)-len(d.plane.apiservers):] { // so that only the store can tell the gateway
+			must(t, apiserver.Signal(syscall.SIGSTOP))
+			defer func() { must(t, apiserver.Signal(syscall.SIGCONT)) }()
+		}
 		time.Sleep(clearance.Freshness)
-		if d.createEvent(t.Context(), shop) == nil || d.renew(t.Context()) == nil {
-			t.Error("the node still writes")
+		for _, write := range []func(context.Context) error{d.renew, func(ctx context.Context) error { return d.createEvent(ctx, shop) }} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if write(ctx) == nil {
+				t.Error("the node still writes")
+			}
+			cancel()
 		}
 	})
 	t.Run("AuthorizationWebhook", func(t *testing.T) {

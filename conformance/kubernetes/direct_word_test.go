@@ -19,7 +19,7 @@ import (
 func TestDirectChecksTheOperatorsWord(t *testing.T) {
 	d := startDirectTest(t)
 	must(t, d.gateway.Kill())
-	plainFlags := append(d.plane.gatewayFlags, "--authorization-mode=Node,Webhook,RBAC")
+	plainFlags := slices.Concat(d.plane.gatewayFlags, []string{"--authorization-mode=Node,Webhook,RBAC"})
 	d.plane.gatewayFlags = append(slices.Clip(plainFlags), "--direct-unaudited")
 	d.startGateway()
 	webhook := d.webhookThatRefusesTheNode(t)

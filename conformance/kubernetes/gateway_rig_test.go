@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,6 +71,7 @@ func (p *controlPlane) goThroughGateways() {
 type gateway struct {
 	*os.Process
 	url, metricsURL, logFile string
+	args                     []string
 }
 
 func (g gateway) log(t *testing.T) string {
@@ -100,13 +102,14 @@ func (p *controlPlane) startGateway(apiservers ...string) gateway {
 		}
 	}
 	log := p.path("gateway-" + port + ".log")
-	process := startProcess(p.t, log, harness.GatewayBinary(p.t), append(container.Command[1:], p.gatewayFlags...)...)
+	args := slices.Concat(container.Command[1:], p.gatewayFlags)
+	process := startProcess(p.t, log, harness.GatewayBinary(p.t), args...)
 	for _, probe := range []*core.HTTPGetAction{container.LivenessProbe.HTTPGet, container.ReadinessProbe.HTTPGet} {
 		eventually(p.t, patience, "a gateway's "+probe.Path, func() bool {
 			return page(fmt.Sprintf("http://%s:%d%s", probe.Host, probe.Port.IntVal, probe.Path)) == "ok\n"
 		})
 	}
-	return gateway{process, "https://127.0.0.1:" + port, "http://127.0.0.1:" + metricsPort + "/metrics", log}
+	return gateway{process, "https://127.0.0.1:" + port, "http://127.0.0.1:" + metricsPort + "/metrics", log, args}
 }
 
 // page returns what a URL serves, or "".

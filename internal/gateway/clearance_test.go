@@ -13,7 +13,7 @@ import (
 	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/clearance"
-	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/gateway/store"
 )
 
 const admissionAPI = "/apis/admissionregistration.k8s.io"
@@ -39,9 +39,8 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, `apiserver_admission_controller_admission_duration_seconds_count{name="NodeRestriction"} 1`)
 		fmt.Fprintln(w, `apiserver_authorization_decisions_total{type="Node"} 1`)
 		fmt.Fprint(w, "process_start_time_seconds 1\napiserver_audit_event_total 0\ndisabled_metrics_total 0\n")
-		if b.encrypted.Load() {
-			fmt.Fprintln(w, `apiserver_encryption_config_controller_automatic_reload_last_timestamp_seconds{apiserver_id_hash="a",status="success"} 1.7e+09`)
-		}
+	case path == "/metrics/slis":
+		fmt.Fprintln(w, "process_start_time_seconds 1")
 	case path == admissionAPI:
 		fmt.Fprint(w, `{"versions": [{"groupVersion": "admissionregistration.k8s.io/v1", "version": "v1"}]}`)
 	case path == admissionAPI+"/v1":
@@ -68,14 +67,26 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (b *rulebook) probe(context.Context, *upstream.Server, schema.GroupResource) error {
+func (b *rulebook) probe(context.Context, clearance.APIServer, schema.GroupResource) error {
 	if b.encrypted.Load() {
 		return clearance.ObjectionError("it stores other bytes")
 	}
 	return nil
 }
 
-func (b *rulebook) unanswered(context.Context, string) bool { return b.down.Load() }
+// A rulebook is also a store that denies the gateway the rules' keys, so that only the apiservers can show them.
+func (b *rulebook) Revision(context.Context, string) (int64, error) {
+	if b.down.Load() {
+		return 0, store.ErrBusy
+	}
+	return 0, store.ErrDenied
+}
+
+func (b *rulebook) Changes(context.Context, string, int64) (store.Changes, error) {
+	return store.Changes{}, store.ErrDenied
+}
+
+func (b *rulebook) HasNamespaces(context.Context) (bool, error) { return true, nil }
 
 // clearing starts a clearance for Events, and returns whether it clears one in the rulebook's namespace.
 func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
@@ -86,7 +97,7 @@ func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 func (r *rig) clearingIn(book *rulebook, auditPolicy string) func(namespace string) bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
 		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
-		APIServers: r.apiservers.Servers(), Probe: book.probe, Unanswered: book.unanswered, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
+		APIServers: clearance.APIServersOf(r.apiservers), Store: book, Probe: book.probe, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
 	return func(namespace string) bool {
 		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")

@@ -165,7 +165,7 @@ func (g *Gateway) Shutdown() {
 	g.front.Shutdown(ctx)
 }
 
-// Readyz passes while the gateway takes new callers and has an apiserver that is ready for them.
+// Readyz passes while the gateway takes new callers and has an apiserver that is ready for them or can renew their Leases itself.
 func (g *Gateway) Readyz(w http.ResponseWriter, _ *http.Request) {
 	if !g.handler.failUnready(w) {
 		fmt.Fprintln(w, "ok")

@@ -46,6 +46,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))
 	} else if r.path == "/readyz" && h.failUnready(w) {
 		return
+	} else if r.path == "/readyz" && !h.apiservers.Ready() { // the gateway renews Leases by itself
+		r.reply(apicall.Answer{Status: http.StatusOK, Body: []byte("ok")})
 	} else if failure := r.holdBody(w); failure != nil {
 		r.refuse(rejected, apicall.Failure(failure))
 	} else {

@@ -72,7 +72,7 @@ func (h *handler) failUnready(w http.ResponseWriter) (failed bool) {
 	switch {
 	case h.leaving.Load():
 		http.Error(w, "the gateway is shutting down", http.StatusServiceUnavailable)
-	case !h.apiservers.Ready():
+	case !h.apiservers.Ready() && !h.direct.Renews():
 		http.Error(w, "no apiserver is ready for the gateway, whose log says why", http.StatusServiceUnavailable)
 	case h.crowded.Load():
 		// At 404, HAProxy's disable-on-404 sends no new callers, and leaves the present ones connected.

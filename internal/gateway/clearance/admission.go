@@ -8,11 +8,12 @@ import (
 	admissionregistration "k8s.io/api/admissionregistration/v1"
 	core "k8s.io/api/core/v1"
 	events "k8s.io/api/events/v1"
+	rbac "k8s.io/api/rbac/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/labels"
 )
 
-// An object has the fields that matter of a namespace, a quota, a policy or a configuration of webhooks.
+// An object has the fields that matter of a namespace, a quota, a policy, a configuration of webhooks, a role or its binding.
 type object struct {
 	Metadata struct {
 		Namespace, Name, ResourceVersion string
@@ -30,12 +31,15 @@ type object struct {
 			NamespaceSelector *metav1.LabelSelector
 		}
 	}
+	Rules    []rbac.PolicyRule
+	Subjects []rbac.Subject
+	RoleRef  rbac.RoleRef
 }
 
 // admission knows the objects by which an apiserver's admission could refuse or change a write.
 type admission struct {
-	namespaces mirror[labels.Set] // that are not being deleted
-	quotas     mirror[[]Resource] // that they count
+	namespaces *mirror[labels.Set] // that are not being deleted
+	quotas     *mirror[[]Resource] // that they count
 	hooks      []*mirror[[]hook]
 }
 
@@ -46,7 +50,9 @@ type hook struct {
 	namespaces labels.Selector
 }
 
-// hookResources are those of the group admissionregistration.k8s.io that the gateway follows.
+const admissionAPI = "/apis/" + admissionregistration.GroupName + "/"
+
+// hookResources are those of the admissionAPI that the gateway follows.
 var hookResources = []string{
 	"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
 	"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
@@ -57,17 +63,13 @@ func optional(resource string) bool { return strings.HasSuffix(resource, "/mutat
 
 func followAdmission(ctx context.Context, o Options) *admission {
 	a := &admission{
-		namespaces: mirror[labels.Set]{source: followSource(ctx, o, "/api/v1/namespaces"), digest: func(o *object) (labels.Set, bool) {
+		namespaces: startMirror(ctx, o, "/api/v1/namespaces", func(o *object) (labels.Set, bool) {
 			return o.Metadata.Labels, o.Metadata.DeletionTimestamp == nil
-		}},
-		quotas: mirror[[]Resource]{source: followSource(ctx, o, "/api/v1/resourcequotas"), digest: countedBy},
+		}),
+		quotas: startMirror(ctx, o, "/api/v1/resourcequotas", countedBy),
 	}
-	go a.namespaces.run(ctx, o.APIServers)
-	go a.quotas.run(ctx, o.APIServers)
 	for _, resource := range hookResources {
-		m := &mirror[[]hook]{source: followSource(ctx, o, "/apis/admissionregistration.k8s.io/"+resource), optional: optional(resource), digest: hooksOf}
-		a.hooks = append(a.hooks, m)
-		go m.run(ctx, o.APIServers)
+		a.hooks = append(a.hooks, startMirror(ctx, o, admissionAPI+resource, hooksOf))
 	}
 	return a
 }

@@ -49,7 +49,6 @@ func (s scope) example() (node user.Info, namespace, name string) {
 
 // An auditPolicy is what tests have shown of the one that an apiserver has loaded. It is safe for concurrent use.
 type auditPolicy struct {
-	loaded string // as in plugins
 	exists bool
 	tests  sync.Map // of auditTest, by scope
 	// wanted has the scopes of the first writes since the last test that lacked one. So a flood's scope soon has its turn.
@@ -61,10 +60,26 @@ type auditPolicy struct {
 type auditTest struct {
 	err  error
 	at   time.Time
-	wait time.Duration // before a failed one is repeated
+	wait time.Duration // before a failed or inherited one is repeated
+	// inherited says that it was passed under the apiserver's earlier settings. It counts until a test under the present ones concludes.
+	inherited bool
 }
 
-func (t auditTest) due() bool { return t.err != nil && time.Since(t.at) >= t.wait }
+func (t auditTest) due() bool { return (t.err != nil || t.inherited) && time.Since(t.at) >= t.wait }
+
+// successor returns the policy of an apiserver that has loaded its settings anew. p may be nil.
+func (p *auditPolicy) successor(exists bool) *auditPolicy {
+	next := &auditPolicy{exists: exists, wanted: make(chan scope, mostWanted)}
+	if p == nil || !exists {
+		return next
+	}
+	for s, test := range p.tests.Range {
+		if test.(auditTest).err == nil {
+			next.tests.Store(s, auditTest{inherited: true})
+		}
+	}
+	return next
+}
 
 func (p *auditPolicy) lastTest(s scope) auditTest {
 	if t, ok := p.tests.Load(s); ok {
@@ -111,10 +126,19 @@ func (p *auditPolicy) fault(op Op, files *rules, unaudited bool) error {
 	}
 }
 
-// mayLog reports whether the apiserver could get a forwarded write, and has not shown that it would leave that out of its audit log.
+// mayLog reports whether the apiserver has been found to log such a write, or could get a forwarded one and has not shown that it would leave that out.
 func (i *inspector) mayLog(op Op, node user.Info, namespace string) bool {
 	p := i.policy.Load()
-	return i.server.Ready() && (p == nil || p.exists && !p.skips(scopeOf(op, node, namespace)))
+	switch {
+	case p == nil:
+		return i.server.Ready()
+	case !p.exists:
+		return false
+	case i.server.Ready():
+		return !p.skips(scopeOf(op, node, namespace))
+	default:
+		return objects(p.lastTest(scopeOf(op, node, namespace)).err)
+	}
 }
 
 func (i *inspector) testWanted(ctx context.Context) {
@@ -129,7 +153,10 @@ func (i *inspector) testWanted(ctx context.Context) {
 // testTogether passes many untested scopes by one count, or none: if fewer requests are logged than it feigns of each, no scope's are.
 // Those must outnumber others' logged requests, so it takes fewer scopes at a busy apiserver. Only testPolicy can tell which scope is logged.
 func (i *inspector) testTogether(ctx context.Context, p *auditPolicy, wanted []scope) {
-	scopes := slices.DeleteFunc(slices.Clone(wanted), func(s scope) bool { return !errors.Is(p.lastTest(s).err, errUntested) })
+	scopes := slices.DeleteFunc(slices.Clone(wanted), func(s scope) bool {
+		last := p.lastTest(s)
+		return !last.inherited && !errors.Is(last.err, errUntested)
+	})
 	each := max(fewestFeigned, 2*p.noise)
 	if scopes = scopes[:min(len(scopes), mostFeignedTogether/each)]; len(scopes) < 2 {
 		p.noise -= p.noise / 4 // so that it tries again
@@ -156,11 +183,12 @@ func (i *inspector) testPolicy(ctx context.Context, s scope) {
 	if ctx.Err() != nil {
 		return
 	}
+	inherited := last.inherited && !concluded(err)
 	switch {
-	case err != nil && objects(last.err):
+	case inherited, err != nil && objects(last.err):
 		err = last.err
 	case objects(err) && s != scope{op: s.op}:
-		i.options.Log.Warn("forwarding some writes, in spite of --direct", "write", s.op, "namespace", s.namespace, "groups", s.groups, "apiserver", i.server.Host, "because", err)
+		i.options.Log.Warn("forwarding some writes, in spite of --direct", "write", s.op, "namespace", s.namespace, "groups", s.groups, "apiserver", i.server.String(), "because", err)
 	}
-	p.tests.Store(s, auditTest{err, time.Now(), min(max(2*last.wait, recountAfter), longestRecountAfter)})
+	p.tests.Store(s, auditTest{err, time.Now(), min(max(2*last.wait, recountAfter), longestRecountAfter), inherited})
 }

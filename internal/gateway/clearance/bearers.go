@@ -3,8 +3,11 @@ package clearance
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +23,9 @@ const (
 	// A question is needed for each token, so its answer counts for longer than other evidence. A node that
 	// only renews, every 10 s, is asked about again before that ends. An apiserver's own cache adds 10 s to a token's life.
 	bearerFreshness, bearerReviewedAfter = 20 * time.Second, 8 * time.Second
-	mostReviews                          = 256 // at once
+	// A question that no apiserver answers also keeps a token good. Nothing in the store shows a token's end, so that has a limit.
+	longestUnanswered = 10 * time.Minute
+	mostReviews       = 256 // at once
 )
 
 // Bearers knows which tokens an apiserver has lately taken for nodes'. It keeps only their hashes, and is safe for concurrent use.
@@ -33,9 +38,23 @@ type Bearers struct {
 }
 
 type bearer struct {
-	node      *identity.User // nil for any other
-	at        time.Time      // when the apiserver was asked
+	node      *identity.User // nil for any other. It counts until its Until
+	askedAt   time.Time
+	limit     time.Time // past which no silence keeps it good
 	reviewing bool
+}
+
+// unanswered keeps a token good after a question that was asked while it still counted.
+func (b bearer) unanswered(askedAt time.Time) bearer {
+	next := bearer{askedAt: askedAt, limit: b.limit}
+	if b.node != nil && askedAt.Before(b.node.Until) {
+		until := askedAt.Add(bearerFreshness)
+		if until.After(b.limit) {
+			until = b.limit
+		}
+		next.node = &identity.User{Info: b.node.Info, Node: true, Until: until}
+	}
+	return next
 }
 
 // FollowBearers returns Bearers that work until ctx ends.
@@ -44,7 +63,11 @@ func FollowBearers(ctx context.Context, apiservers *upstream.Set) *Bearers {
 		ctx, cancel := context.WithTimeout(ctx, Freshness)
 		defer cancel()
 		var review authentication.SelfSubjectReview
+		ready := apiservers.Ready()
 		err := apiservers.Review(ctx, caller, upstream.WhoAmI, &review)
+		if err != nil && !ready { // one that is starting refuses good tokens too
+			err = errNoneReady
+		}
 		return review.Status.UserInfo, err
 	})
 }
@@ -55,7 +78,7 @@ func newBearers(ctx context.Context, whoIs func(identity.Caller) (authentication
 		for pause.For(ctx, bearerFreshness) {
 			b.mu.Lock()
 			maps.DeleteFunc(b.known, func(_ [sha256.Size]byte, old bearer) bool {
-				return !old.reviewing && time.Since(old.at) > bearerFreshness
+				return !old.reviewing && time.Since(old.askedAt) > bearerFreshness
 			})
 			b.mu.Unlock()
 		}
@@ -75,28 +98,54 @@ func (b *Bearers) Node(caller identity.Caller) *identity.User {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	known := b.known[hash]
-	age := time.Since(known.at)
-	if age > bearerReviewedAfter && !known.reviewing {
+	now := time.Now()
+	if now.Sub(known.askedAt) > bearerReviewedAfter && !known.reviewing {
 		select {
 		case b.reviews <- struct{}{}:
-			b.known[hash] = bearer{known.node, known.at, true}
-			go b.review(hash, caller)
-		default:
+			known.reviewing = true
+			b.known[hash] = known
+			go b.review(hash, caller, known)
+		default: // the apiservers are not answering the questions that they have
+			if known.node != nil {
+				known = known.unanswered(now)
+				b.known[hash] = known
+			}
 		}
 	}
-	if age > bearerFreshness {
+	if known.node == nil || !now.Before(known.node.Until) {
 		return nil
 	}
 	return known.node
 }
 
-func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller) {
-	found := bearer{at: time.Now()}
-	if who, err := b.whoIs(caller); err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated) {
-		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, Groups: who.Groups}, Node: true, Until: found.at.Add(bearerFreshness)}
+func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last bearer) {
+	found := bearer{askedAt: time.Now()}
+	who, err := b.whoIs(caller)
+	switch {
+	case err != nil && !withheld(err):
+		found = last.unanswered(found.askedAt)
+	case err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated):
+		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, Groups: who.Groups}, Node: true, Until: found.askedAt.Add(bearerFreshness)}
+		found.limit = found.askedAt.Add(longestUnanswered)
+		expiry, stated := expiryOf(caller.Authorization)
+		if stated && expiry.Before(found.limit) {
+			found.limit = expiry
+		}
 	}
 	<-b.reviews
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.known[hash] = found
+}
+
+// expiryOf returns the end that a JSON Web Token states. An apiserver has checked its signature.
+func expiryOf(authorization string) (_ time.Time, stated bool) {
+	_, rest, _ := strings.Cut(authorization, ".")
+	encoded, _, _ := strings.Cut(rest, ".")
+	payload, err := base64.RawURLEncoding.DecodeString(encoded)
+	var claims struct{ Exp *float64 }
+	if err != nil || json.Unmarshal(payload, &claims) != nil || claims.Exp == nil {
+		return time.Time{}, false
+	}
+	return time.Unix(int64(*claims.Exp), 0), true
 }

@@ -1,21 +1,29 @@
 // Package clearance decides which writes the gateway may make in an apiserver's place.
 //
-// Its invariant is that a write is cleared only if, as things stood at most Freshness ago, an apiserver would have authorized it, passed it
-// through admission unchanged, logged nothing, and stored it as the gateway does. That holds because each of those needs positive
-// evidence that expires, so whatever is unknown, unreadable or late clears nothing:
+// A write is cleared only if an apiserver would authorize it, pass it through admission unchanged, log nothing, and store it as the
+// gateway does. Each of those needs positive evidence, and none of it needs an apiserver to be well. There are two kinds.
 //
-//	inspector.go   asks each apiserver for its version and for what nodes may do, and has its storage probed
-//	questions.go   asks it whether it has an authorization webhook, and which kinds of rules it serves
+// Rules can change at any time, so their evidence counts only for Freshness. The gateway reads them itself:
+//
+//	admission.go   namespaces, webhooks, policies and quotas
+//	roles.go       ClusterRoles, if an op is granted by one
+//	mirror.go      keeps each of those current, from the store
+//	source.go      finds whether the apiservers keep it in that store
+//	watcher.go     asks the apiservers while the store cannot serve
+//	files.go       the copies of the audit policy and of the encryption configuration
+//
+// An apiserver's settings change only when it restarts or reloads a file. A silent apiserver applies no settings to anybody, so a finding
+// stands until the apiserver's next answer, and one that answers is examined again. One apiserver must have passed, and none may be objected to:
+//
+//	inspector.go   examines one apiserver, and has its storage probed
+//	finding.go     tells an objection from silence
+//	questions.go   asks for its release, what nodes may do, and which kinds of rules it serves
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	audit.go       keeps which writes its audit policy is known to leave out
-//	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
-//	source.go      finds whether an apiserver's rules are the present ones
-//	files.go       reads the audit policy and the encryption configuration
 //	bearers.go     asks whose each token is
 //
-// There are three exceptions. The list of plugins counts for pluginsFreshness, and a token for bearerFreshness. And the probe and the tallies only confirm an apiserver's
-// settings, so they count until it loads others or stops answering, or the probe finds a difference, even while a shard is down or full.
+// Findings are kept only in memory, so a gateway that starts while no apiserver answers clears nothing. See journal/renewals-without-apiservers.md.
 package clearance
 
 import (
@@ -25,19 +33,23 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/authentication/user"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
-	// Freshness is how long evidence counts.
+	// Freshness is how long evidence about the rules counts.
 	Freshness = 5 * time.Second
+
+	// An apiserver that is not ready no longer counts once another has answered this much later than it did. So one that has left
+	// for good neither vouches nor objects. While all are silent, no time passes by this measure.
+	leftAfter = time.Minute
 
 	askEvery = time.Second
 	sumEvery = 50 * time.Millisecond
@@ -71,11 +83,10 @@ type Settings struct {
 // Options configures a Clearance.
 type Options struct {
 	Settings
-	APIServers []*upstream.Server
+	APIServers []APIServer
+	Store      Store
 	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
-	Probe func(context.Context, *upstream.Server, schema.GroupResource) error
-	// Unanswered reports whether the store holds a resource, such as namespaces, yet neither serves nor denies the gateway's own linearizable read of it.
-	Unanswered func(ctx context.Context, resource string) bool
+	Probe func(context.Context, APIServer, schema.GroupResource) error
 	// Refusal says why the store has lately taken no write of a resource. Those stay cleared, since only the next shows whether that has passed.
 	Refusal func(Resource) error
 	Log     *slog.Logger
@@ -88,6 +99,7 @@ type Clearance struct {
 
 	inspectors []*inspector
 	admission  *admission
+	roles      func() *roles // which are followed from the first call on
 	refusal    func(Resource) error
 	files      atomic.Pointer[rules]
 	verdicts   [opCount]atomic.Pointer[verdict]
@@ -112,8 +124,9 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 		}
 	}
 	c.admission = followAdmission(ctx, o)
+	c.roles = sync.OnceValue(func() *roles { return followRoles(ctx, o) })
 	for _, server := range o.APIServers {
-		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files, namespaces: c.admission.namespaces.source}
+		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files}
 		c.inspectors = append(c.inspectors, i)
 		go i.run(ctx)
 	}
@@ -191,23 +204,42 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 	}
 }
 
-// sum returns the weakest evidence for an op. Of the apiservers, one must vouch for it, none may object, and each that is ready must have had its audit policy tested.
+// sum returns the weakest evidence for an op.
 func (c *Clearance) sum(op Op, files *rules) evidence {
-	var best evidence
-	all := []evidence{files.evidence(op)}
-	for n, i := range c.inspectors {
-		e := i.evidence(op, files)
-		if objects(e.err) {
-			return weakest(files.evidence(op), e)
-		}
-		if i.server.Ready() && i.policy.Load().fault(op, files, i.options.Unaudited) != nil {
-			all = append(all, e)
-		}
-		if n == 0 || e.at.After(best.at) {
-			best = e
-		}
+	byRole, fault := c.judgeAPIServers(op, files)
+	switch {
+	case fault != nil:
+		return weakest(files.evidence(op), evidence{err: fault})
+	case byRole:
+		return weakest(files.evidence(op), c.admission.evidence(), c.roles().evidence(op))
+	default:
+		return weakest(files.evidence(op), c.admission.evidence())
 	}
-	return weakest(append(all, best, c.admission.evidence())...)
+}
+
+// judgeAPIServers goes by those that have not left. One must have passed, none may be objected to, and each that is ready must have had its audit policy tested.
+func (c *Clearance) judgeAPIServers(op Op, files *rules) (byRole bool, _ error) {
+	reports := make([]report, len(c.inspectors))
+	for n, i := range c.inspectors {
+		reports[n] = i.report(op, files)
+	}
+	lastHeard := slices.MaxFunc(reports, func(a, b report) int { return a.heardAt.Compare(b.heardAt) }).heardAt
+	passed, faults := false, []error(nil)
+	var blocking error
+	for n, i := range c.inspectors {
+		r, ready := reports[n], i.server.Ready()
+		if !ready && lastHeard.Sub(r.heardAt) > leftAfter {
+			continue
+		}
+		if objects(r.fault) || ready && i.policy.Load().fault(op, files, i.options.Unaudited) != nil {
+			blocking = worst(blocking, r.fault)
+		}
+		passed, byRole, faults = passed || r.fault == nil, byRole || r.byRole, append(faults, r.fault)
+	}
+	if passed {
+		return byRole, blocking
+	}
+	return byRole, worst(faults...)
 }
 
 // evidence says when something was last known to be in order, and what has gone wrong since.
@@ -216,15 +248,11 @@ type evidence struct {
 	err error
 }
 
-// learn takes the result of a check that began at the given time. An objection stands until a check passes.
+// learn takes the result of a check that began at the given time.
 func (e *evidence) learn(began time.Time, err error) {
-	switch {
-	case err == nil:
-		*e = evidence{at: began}
-	case objects(err):
-		*e = evidence{err: err}
-	case !objects(e.err):
-		e.err = err
+	e.err = err
+	if err == nil {
+		e.at = began
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"k8s.io/apimachinery/pkg/labels"
 	"k8s.io/apimachinery/pkg/version"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -54,32 +55,45 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 	}
 }
 
-func TestOneAPIServerMustVouchAndNoneMayObject(t *testing.T) {
-	fresh, late := evidence{at: time.Now().Add(time.Hour)}, evidence{at: time.Now().Add(-Freshness)}
-	silent, against := evidence{err: errors.New("no answer")}, fresh
-	against.learn(time.Now(), ObjectionError("no"))
-	against.learn(time.Now(), silent.err)
+func TestOneAPIServerMustPassAndNoneMayBeObjectedTo(t *testing.T) {
+	silence := errors.New("no answer")
+	after := func(results ...error) (f finding) {
+		for _, err := range results {
+			f.learn(err, true)
+		}
+		return f
+	}
+	passed, unknown, against := after(nil, silence), after(silence), after(nil, ObjectionError("no"), silence)
+	now := time.Now().Add(time.Hour) // so that it is fresh however slowly the test runs
+	longAgo := now.Add(-2 * leftAfter)
+	type examined struct {
+		stored, plugins finding
+		heardAt         time.Time
+	}
 	for name, tc := range map[string]struct {
-		apiservers [][3]evidence // permitted, probed and plugins
-		watches    evidence
+		apiservers []examined
+		rulesRead  time.Time
 		want       bool
 	}{
-		"one is down":           {[][3]evidence{{silent, {}}, {fresh, late, fresh}}, fresh, true},
-		"one objects":           {[][3]evidence{{fresh, fresh, fresh}, {fresh, against, fresh}}, fresh, false},
-		"none was probed":       {[][3]evidence{{fresh, silent, fresh}, {fresh, {}, fresh}}, fresh, false},
-		"the permission is old": {[][3]evidence{{late, fresh, fresh}}, fresh, false},
-		"the plugins are old":   {[][3]evidence{{fresh, fresh, late}}, fresh, false},
-		"a watch is stale":      {[][3]evidence{{fresh, fresh, fresh}}, late, false},
+		"one is down":              {[]examined{{unknown, unknown, now}, {passed, passed, now}}, now, true},
+		"all have long been quiet": {[]examined{{passed, passed, longAgo}}, now, true},
+		"one is objected to":       {[]examined{{passed, passed, now}, {against, passed, now}}, now, false},
+		"and all fell silent":      {[]examined{{passed, passed, longAgo}, {against, passed, longAgo}}, now, false},
+		"and it has left":          {[]examined{{passed, passed, now}, {against, passed, longAgo}}, now, true},
+		"the one that passed left": {[]examined{{passed, passed, longAgo}, {unknown, passed, now}}, now, false},
+		"none passed everything":   {[]examined{{unknown, passed, now}, {passed, unknown, now}}, now, false},
+		"the rules are stale":      {[]examined{{passed, passed, now}}, time.Now().Add(-Freshness), false},
 	} {
-		c := &Clearance{admission: new(admission)}
-		c.admission.namespaces.current, c.admission.quotas.current = fresh, tc.watches
+		read := evidence{at: tc.rulesRead}
+		c := &Clearance{admission: &admission{namespaces: &mirror[labels.Set]{current: read}, quotas: &mirror[[]Resource]{current: read}}}
 		for _, e := range tc.apiservers {
-			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), findings: findings{
-				permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}, plugins: [opCount]evidence{e[2]}, ordered: [opCount]evidence{fresh},
-			}})
-			c.inspectors[len(c.inspectors)-1].policy.Store(new(auditPolicy))
+			i := &inspector{server: new(upstream.Server), heardAt: e.heardAt, general: passed}
+			i.findings[CreateEvent] = opFindings{permitted: passed, stored: e.stored, plugins: e.plugins, ordered: passed}
+			i.policy.Store(new(auditPolicy))
+			c.inspectors = append(c.inspectors, i)
 		}
-		if err := c.sum(CreateEvent, &rules{at: fresh.at}).fault(); (err == nil) != tc.want {
+		err := c.sum(CreateEvent, &rules{at: now}).fault()
+		if (err == nil) != tc.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -1,255 +1,206 @@
 package clearance
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	authorization "k8s.io/api/authorization/v1"
-	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/version"
-
-	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// NodePrefix comes before a node's name in its user's.
-const NodePrefix = "system:node:"
-
-// Compared has the releases of Kubernetes with which TestDirect, in conformance/kubernetes, has passed.
-var Compared = []string{"1.31", "1.32", "1.33", "1.34", "1.35", "1.36", "1.37"}
-
 const (
-	probeEvery   = time.Minute
-	probeTimeout = 20 * time.Second
-	// An apiserver's metrics take megabytes, so they are read less often than the other evidence, and count for longer.
-	pluginsEvery     = 10 * time.Second
-	pluginsFreshness = 30 * time.Second
+	// An apiserver's settings are checked this often, and as soon as it is ready again. A change must be known within 30 s.
+	checkEvery = 20 * time.Second
+	// A check that has failed is repeated after this long, and then twice as long each time.
+	retryAfter = 250 * time.Millisecond
+	// This is long, since an overloaded apiserver's late answer is better than none.
+	checkTimeout = 20 * time.Second
 )
 
-var errReloaded = errors.New("it has restarted, or loaded other authorizers or encryption")
-
-// An inspector gathers one apiserver's evidence. It forgets its findings when the apiserver loads other settings, or fails to answer, since it may come back with other flags.
+// An inspector examines one apiserver's settings, which change only when that restarts or reloads a file.
+// It then examines them anew, and each earlier finding stands until an answer replaces it.
 type inspector struct {
-	options    Options
-	ops        []Op
-	server     *upstream.Server
-	files      *atomic.Pointer[rules]
-	namespaces *source
-	policy     atomic.Pointer[auditPolicy] // nil until its metrics have been read. Only other settings replace it
+	options Options
+	ops     []Op
+	server  APIServer
+	files   *atomic.Pointer[rules]
+	policy  atomic.Pointer[auditPolicy] // nil until its metrics have been read. Only other settings replace it
 
-	mu sync.Mutex
-	findings
+	mu       sync.Mutex
+	heardAt  time.Time // when it last answered a check
+	general  finding   // that it runs a compared release, and answers all the questions
+	findings [opCount]opFindings
 }
 
-type findings struct {
-	permitted, plugins [opCount]evidence
-	probed, ordered    [opCount]evidence // which do not expire
+type opFindings struct {
+	permitted, plugins, stored, ordered finding
+	byRole                              bool // it is permitted by a role in the store, and not by the apiserver's flags
 }
 
-func (i *inspector) evidence(op Op, files *rules) evidence {
+// A report sums up an apiserver's findings for an op.
+type report struct {
+	fault   error
+	byRole  bool
+	heardAt time.Time
+}
+
+func (i *inspector) report(op Op, files *rules) report {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	e, lasting := weakest(i.permitted[op], i.plugins[op]), []evidence{i.probed[op], i.ordered[op]}
-	if err := i.policy.Load().fault(op, files, i.options.Unaudited); err != nil {
-		lasting = append(lasting, evidence{err: err})
+	f := &i.findings[op]
+	fault := worst(i.general.fault(), f.permitted.fault(), f.plugins.fault(), f.stored.fault(), f.ordered.fault(), i.policy.Load().fault(op, files, i.options.Unaudited))
+	if fault != nil {
+		fault = fmt.Errorf("the apiserver %s: %w", i.server, fault)
 	}
-	for _, other := range lasting {
-		if other.at.IsZero() {
-			e = weakest(e, other)
-		}
-	}
-	if e.err != nil {
-		e.err = fmt.Errorf("the apiserver %s: %w", i.server.Host, e.err)
-	}
-	return e
+	return report{fault, f.byRole, i.heardAt}
 }
 
+func (i *inspector) learn(f *finding, err error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	f.learn(err, i.server.Ready())
+	if concluded(err) || withheld(err) {
+		i.heardAt = time.Now()
+	}
+}
+
+// repeat makes a check again and again, until ctx ends. The check reports whether it has concluded.
+func (i *inspector) repeat(ctx context.Context, check func(context.Context) bool) {
+	for retry := retryAfter; ctx.Err() == nil; {
+		checking, cancel := context.WithTimeout(ctx, checkTimeout)
+		wasReady, due := i.server.Ready(), time.Now().Add(checkEvery)
+		if check(checking) {
+			retry = retryAfter
+		} else {
+			due, retry = time.Now().Add(retry), min(2*retry, checkEvery)
+		}
+		cancel()
+		for pause.For(ctx, retryAfter) && time.Now().Before(due) {
+			ready := i.server.Ready()
+			if ready && !wasReady { // it may have restarted
+				retry = retryAfter
+				break
+			}
+			wasReady = ready
+		}
+	}
+}
+
+// run examines the apiserver, and begins again whenever that has loaded other settings.
 func (i *inspector) run(ctx context.Context) {
-	for ; ctx.Err() == nil; pause.For(ctx, askEvery) {
-		err := i.follow(ctx)
-		i.mu.Lock()
-		i.findings = findings{}
-		for op := range opCount {
-			i.permitted[op].err = err
+	var examined *plugins
+	var slowChecks sync.WaitGroup
+	endSlowChecks := func() {}
+	i.repeat(ctx, func(checking context.Context) bool {
+		found, err := i.check(checking, examined)
+		i.learn(&i.general, err)
+		if err != nil || found == examined {
+			return concluded(err)
 		}
-		i.mu.Unlock()
-	}
+		endSlowChecks()
+		slowChecks.Wait()
+		examined = found
+		i.policy.Store(i.policy.Load().successor(found.auditing))
+		for _, op := range i.ops {
+			objection := found.check(op, i.options.NodeAuthorizerFirst)
+			if objects(objection) { // a pass must wait for the probe
+				i.learn(&i.findings[op].plugins, objection)
+			}
+		}
+		endSlowChecks = i.startSlowChecks(ctx, &slowChecks, found)
+		return true
+	})
 }
 
-// follow gathers evidence for as long as the apiserver answers.
-func (i *inspector) follow(ctx context.Context) error {
-	var probes sync.WaitGroup
-	defer probes.Wait()
-	ctx, end := context.WithCancelCause(ctx)
-	defer end(nil)
-	err := i.ask(ctx)
-	if err != nil {
-		return err
-	}
-	err = i.introduce(ctx)
-	if err != nil {
-		return err
-	}
-	first := i.learnPlugins(ctx) // before the probes, so that no later change of settings is missed
-	if first.err != nil {
-		return first.err
-	}
-	if p := i.policy.Load(); p == nil || p.loaded != first.loaded {
-		i.policy.Store(&auditPolicy{loaded: first.loaded, exists: first.auditing, wanted: make(chan scope, mostWanted)})
-	}
-	probes.Go(func() { end(i.keepReadingPlugins(ctx, first)) })
-	probes.Go(func() { i.keepCounting(ctx, first) })
+// startSlowChecks begins those that can hang while a shard is down, or take long at a busy apiserver.
+func (i *inspector) startSlowChecks(ctx context.Context, running *sync.WaitGroup, found *plugins) context.CancelFunc {
+	ctx, end := context.WithCancel(ctx)
+	running.Go(func() { i.keepCounting(ctx, found) })
 	for _, op := range slices.CompactFunc(slices.Clone(i.ops), func(a, b Op) bool { return a.API() == b.API() }) {
-		probes.Go(func() { i.keepProbing(ctx, op) })
+		running.Go(func() { i.keepProbing(ctx, op) })
 	}
-	for err == nil && pause.For(ctx, askEvery) {
-		err = i.ask(ctx)
-	}
-	return cmp.Or(context.Cause(ctx), err)
+	return end
 }
 
-// introduce checks the apiserver's kinds of rules. It then feigns each op, so that a policy which logs those is sure to show in the metrics.
-func (i *inspector) introduce(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	err := checkAdmissionAPI(ctx, i.server)
-	for _, op := range i.ops {
+// check returns the same plugins that it is given, unless the apiserver has loaded other settings.
+//
+// The metrics cost an apiserver as much as a hundred small requests. So they are read only if something else shows a change,
+// or while the order of the authorizers matters, since nothing else shows that those have been reloaded.
+func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, error) {
+	err := checkRelease(ctx, i.server)
+	if err != nil {
+		return nil, err
+	}
+	err = i.checkPermissions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if examined != nil {
+		same, err := unchanged(ctx, i.server, examined)
+		if same || err != nil {
+			return examined, err
+		}
+	}
+	err = checkAdmissionAPI(ctx, i.server)
+	for _, op := range i.ops { // so that an audit policy which logs them is sure to show in the metrics
 		if err == nil {
 			err = i.feign(ctx, 1, scope{op: op})
 		}
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	found := readPlugins(ctx, i.server)
+	if examined != nil && found.loaded == examined.loaded && found.auditing == examined.auditing {
+		return examined, found.err
+	}
+	return &found, found.err
 }
 
-func (i *inspector) ask(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, Freshness)
-	defer cancel()
-	began := time.Now()
-	var v version.Info
-	if err := i.server.Ask(ctx, http.MethodGet, "/version", runtime.ContentTypeJSON, nil, &v); err != nil {
-		return err
-	}
-	if err := checkVersion(v); err != nil {
-		return err
-	}
-	_, behind := i.namespaces.catchUp(ctx, i.server) // one that is cut off from the store goes on granting what has been revoked
-	if errors.Is(behind, errOutage) {                // any other that knows better objects
-		began, behind = time.Now(), nil
-	}
+func (i *inspector) checkPermissions(ctx context.Context) error {
 	for _, op := range i.ops {
-		err := i.checkPermission(ctx, op)
-		if err != nil && !objects(err) {
+		byRole, err := checkPermission(ctx, i.server, op)
+		if !concluded(err) {
 			return err
 		}
 		i.mu.Lock()
-		i.permitted[op].learn(began, cmp.Or(err, behind))
+		i.findings[op].byRole = byRole
+		i.findings[op].permitted.learn(err, true)
 		i.mu.Unlock()
 	}
 	return nil
 }
 
-func checkVersion(v version.Info) error {
-	release, emulated := v.Major+"."+strings.TrimSuffix(v.Minor, "+"), v.EmulationMajor+"."+v.EmulationMinor
-	if v.EmulationMinor != "" && emulated != release {
-		release += " as " + emulated
-	}
-	if !slices.Contains(Compared, release) {
-		return ObjectionError(fmt.Sprintf("it runs Kubernetes %s, and this gateway was compared only with %s", release, strings.Join(Compared, ", ")))
-	}
-	return nil
-}
-
-// checkPermission asks about a node and a namespace whose names nobody can have known. Authorizers other than webhooks
-// only ever grant, so what they let this node do, they let every node do, in every namespace. One question thus stands for all the nodes'.
-func (i *inspector) checkPermission(ctx context.Context, op Op) error {
-	node, namespace, name := op.example()
-	review := authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
-		User: node.GetName(), Groups: node.GetGroups(), ResourceAttributes: &authorization.ResourceAttributes{
-			Verb: ops[op].verb, Group: op.API().Group, Version: "v1", Resource: op.API().Resource, Namespace: namespace, Name: name,
-		},
-	}}
-	body, err := json.Marshal(review)
-	if err == nil {
-		err = i.server.Ask(ctx, http.MethodPost, "/apis/authorization.k8s.io/v1/subjectaccessreviews", runtime.ContentTypeJSON, body, &review)
-	}
-	if err == nil && !review.Status.Allowed {
-		return ObjectionError("it does not let every node " + op.String())
-	}
-	return err
-}
-
-// keepProbing serves all ops of an API, given the first.
+// keepProbing serves all ops of an API, given the first. It goes on because an apiserver can reload its encryption.
 func (i *inspector) keepProbing(ctx context.Context, first Op) {
-	for retry := askEvery / 4; ctx.Err() == nil; {
-		began := time.Now()
-		err := i.probe(ctx, first)
-		i.mu.Lock()
-		for op := range opCount {
+	learn := func(of func(*opFindings) *finding, err error) {
+		for _, op := range i.ops {
 			if op.API() == first.API() {
-				i.probed[op].learn(began, err)
+				i.learn(of(&i.findings[op]), err)
 			}
 		}
-		i.mu.Unlock()
-		if err == nil {
-			pause.For(ctx, probeEvery)
-		} else {
-			pause.For(ctx, retry)
-			retry = min(2*retry, probeEvery/4)
+	}
+	probed, pluginsKnown := false, false
+	i.repeat(ctx, func(ctx context.Context) bool {
+		stored := i.options.Probe(ctx, i.server, first.API())
+		if hasStatus(stored, http.StatusInternalServerError) { // a write gets 500 while its shard is down or full
+			stored = errors.New(stored.Error())
 		}
-	}
-}
-
-// probe looks for plugins last, since one shows only after a request has passed it.
-func (i *inspector) probe(ctx context.Context, first Op) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	stored := i.options.Probe(ctx, i.server, first.API())
-	return errors.Join(stored, i.readPlugins(ctx).check(first, i.options.NodeAuthorizerFirst))
-}
-
-// keepReadingPlugins returns when the apiserver's settings have changed, as its authorizers and encryption can without a restart.
-func (i *inspector) keepReadingPlugins(ctx context.Context, first plugins) error {
-	for pause.For(ctx, pluginsEvery) {
-		if found := i.learnPlugins(ctx); found.err == nil && found.loaded != first.loaded {
-			return errReloaded
+		if concluded(stored) && !pluginsKnown { // a plugin shows only after a request has passed it
+			err := readPlugins(ctx, i.server).check(first, i.options.NodeAuthorizerFirst)
+			learn(func(f *opFindings) *finding { return &f.plugins }, err)
+			pluginsKnown = concluded(err)
 		}
-	}
-	return ctx.Err()
-}
-
-func (i *inspector) learnPlugins(ctx context.Context) plugins {
-	began := time.Now()
-	found := i.readPlugins(ctx)
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	for op := range opCount {
-		i.plugins[op].learn(began.Add(pluginsFreshness-Freshness), found.check(op, i.options.NodeAuthorizerFirst))
-	}
-	return found
-}
-
-func (i *inspector) readPlugins(ctx context.Context) plugins {
-	ctx, cancel := context.WithTimeout(ctx, pluginsEvery)
-	defer cancel()
-	metrics, err := i.server.Open(ctx, "/metrics")
-	if err != nil {
-		return plugins{err: err}
-	}
-	defer metrics.Close()
-	found := pluginsIn(metrics)
-	webhook, err := hasWebhook(ctx, i.server)
-	if webhook {
-		found.authorizers = append(found.authorizers, "Webhook")
-	}
-	found.err = cmp.Or(found.err, err)
-	return found
+		// A rule for the probe's namespace may refuse it later. That says nothing of the settings which it has already shown.
+		if concluded(stored) || !probed {
+			learn(func(f *opFindings) *finding { return &f.stored }, stored)
+		}
+		probed = probed || concluded(stored)
+		return concluded(stored) && pluginsKnown
+	})
 }

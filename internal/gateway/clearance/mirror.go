@@ -5,59 +5,59 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
-	"net/http"
-	"net/url"
-	"slices"
+	"path"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/watch"
+	"k8s.io/client-go/kubernetes/scheme"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/gateway/store"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-const (
-	watchTime = time.Second
-	// A watch that has not ended this long after its time is left for another apiserver's, before the mirror goes stale.
-	watchGrace  = 1500 * time.Millisecond
-	listTimeout = time.Minute
-)
+const readEvery = 500 * time.Millisecond
 
-var (
-	errNoneReady = errors.New("no apiserver is ready")
-	errCutShort  = errors.New("a watch ended early")
-)
+var errNotLocated = errors.New("the store is not known to hold them")
 
 // A mirror keeps what matters of each object of one resource.
 //
-// An informer cannot tell a quiet watch from a dead one. So a mirror asks for one short watch after another,
-// and each that the apiserver ends on time shows that the mirror had all that this apiserver knew when it began.
-// An apiserver that is cut off from the store ends watches on time too, so before each it must show that it is current.
+// It reads the changes from the store, and each read shows that it is current, whatever becomes of the apiservers.
+// Only while that fails does a watcher feed it from an apiserver. That is so if the resource is in another store, the gateway is
+// denied its keys, their shard is down, or a value is encrypted. An encrypted value is needed only once: its revision then shows that it is unchanged.
 type mirror[V any] struct {
 	*source
-	// optional says that apiservers may have the resource turned off.
-	optional bool
-	digest   func(*object) (_ V, matters bool)
+	digest func(*object) (_ V, matters bool)
 
-	version  string             // from which to watch, or "" to list
-	servers  []*upstream.Server // the one that failed last is at the end
-	inOutage bool
-	hasLast  bool // it has read a cache in this outage, and has not gone stale since
+	// These belong to run.
+	revision    int64  // of the last read of the store
+	stopWatcher func() // nil unless one runs. Nothing else changes the objects meanwhile
 
-	mu      sync.RWMutex
-	kept    map[string]map[string]V // by namespace and name
-	current evidence
+	mu       sync.RWMutex
+	versions map[string]string       // the resourceVersion of every object, by its key after the resource's prefix
+	kept     map[string]map[string]V // by namespace and name
+	current  evidence
+}
+
+// startMirror returns a mirror of the collection at a path of the API, which works until ctx ends.
+func startMirror[V any](ctx context.Context, o Options, at string, digest func(*object) (V, bool)) *mirror[V] {
+	m := &mirror[V]{source: &source{path: at, store: o.Store, servers: o.APIServers}, digest: digest, versions: map[string]string{}, kept: map[string]map[string]V{}}
+	go m.keepLocating(ctx)
+	go m.run(ctx)
+	return m
 }
 
 func (m *mirror[V]) evidence() evidence {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.current
+}
+
+func (m *mirror[V]) learn(began time.Time, err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.current.learn(began, err)
 }
 
 func (m *mirror[V]) named(name string) (v V, ok bool) {
@@ -78,170 +78,147 @@ func (m *mirror[V]) has(namespace string, wanted func(V) bool) bool {
 	return false
 }
 
-func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
-	for _, i := range rand.Perm(len(servers)) {
-		m.servers = append(m.servers, servers[i])
-	}
+func (m *mirror[V]) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		err := m.advance(ctx)
-		m.mu.Lock()
-		if m.current.learn(began, err); errors.Is(err, errNoneReady) || err != nil && m.current.fault() != nil {
-			m.version, m.hasLast = "", false // the store may have been restored meanwhile
+		err := m.readStore(ctx)
+		if err == nil {
+			m.learn(began, nil)
+		} else if m.stopWatcher == nil {
+			m.stopWatcher = startWatcher(ctx, m.source, m, m.revision)
+			m.revision = 0
 		}
-		m.mu.Unlock()
-		if err != nil || m.version == "" {
-			pause.For(ctx, watchTime-time.Since(began))
-		}
+		pause.For(ctx, readEvery-time.Since(began))
 	}
 }
 
-// advance lists or watches once, at the healthiest apiserver that is ready and current, and has the resource.
-func (m *mirror[V]) advance(ctx context.Context) error {
-	ready := slices.DeleteFunc(slices.SortedStableFunc(slices.Values(m.servers), upstream.HealthiestFirst), func(s *upstream.Server) bool { return !s.Ready() })
-	err := errNoneReady
-	for ; len(ready) > 0; ready = ready[1:] {
-		var present witness
-		switch present, err = m.catchUp(ctx, ready...); {
-		case err == nil:
-			return m.follow(ctx, present)
-		case errors.Is(err, errOutage):
-			return m.followCache(ctx, ready[0])
-		case !notFound(err):
-			return err
-		}
+// readStore makes the mirror equal to the store, and stops any watcher.
+func (m *mirror[V]) readStore(ctx context.Context) error {
+	changes, err := m.changes(ctx, m.revision)
+	if err == nil && !changes.Whole() && m.countWith(changes) != changes.Count { // some were deleted
+		changes, err = m.changes(ctx, 0)
 	}
-	if notFound(err) && m.optional {
-		m.replace(nil, "")
-		return nil
-	}
-	return err
-}
-
-func (m *mirror[V]) follow(ctx context.Context, present witness) error {
-	if had, _ := strconv.ParseInt(m.version, 10, 64); had > present.version || m.inOutage { // the store may have been restored
-		m.version, m.inOutage, m.hasLast = "", false, false
-	}
-	err := m.step(ctx, present.server, "")
-	if err == nil {
-		m.move(present.server, 0)
-	} else {
-		m.move(present.server, len(m.servers)-1)
-	}
-	return err
-}
-
-// followCache reads the apiservers' caches through an outage. It visits them in turn, since any may have had the last change.
-// In a long outage they drop their caches. Their admission then keeps the rules that it had, and so does the mirror.
-func (m *mirror[V]) followCache(ctx context.Context, server *upstream.Server) error {
-	m.inOutage = true
-	m.move(server, len(m.servers)-1)
-	err := m.step(ctx, server, "?resourceVersion=0")
-	if status, ok := errors.AsType[*upstream.StatusError](err); ok && status.NoCache && m.hasLast {
-		pause.For(ctx, watchTime)
-		return nil
-	}
-	m.hasLast = m.hasLast || err == nil
-	return err
-}
-
-func (m *mirror[V]) move(server *upstream.Server, to int) {
-	at := slices.Index(m.servers, server)
-	m.servers = slices.Insert(slices.Delete(m.servers, at, at+1), to, server)
-}
-
-// step ends when its apiserver stops being ready, so that a frozen one does not hold a list for all of its time.
-func (m *mirror[V]) step(ctx context.Context, server *upstream.Server, listQuery string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		defer cancel()
-		for server.Ready() && pause.For(ctx, watchTime/4) {
-		}
-	}()
-	if m.version == "" {
-		return m.list(ctx, server, listQuery)
-	}
-	return m.watch(ctx, server)
-}
-
-func notFound(err error) bool {
-	status, ok := errors.AsType[*upstream.StatusError](err)
-	return ok && status.Code == http.StatusNotFound
-}
-
-func (m *mirror[V]) list(ctx context.Context, server *upstream.Server, query string) error {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	body, err := server.Open(ctx, m.path+query)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	var list struct {
-		Metadata metav1.ListMeta
-		Items    []object
+	changed, err := m.decode(changes)
+	if err == nil && m.stopWatcher != nil {
+		m.stopWatcher()
+		m.stopWatcher = nil
+		changed, err = m.decode(changes) // since the watcher may have changed more
 	}
-	err = json.NewDecoder(body).Decode(&list)
 	if err != nil {
 		return err
 	}
-	if list.Metadata.ResourceVersion == "" {
-		return fmt.Errorf("%s: the answer is not a list", m.path)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if changes.Whole() {
+		m.keepOnlyLocked(func(key string) bool { return changes.Written[key].Revision > 0 })
 	}
-	m.replace(list.Items, list.Metadata.ResourceVersion)
+	for _, o := range changed {
+		m.setLocked(o)
+	}
+	m.revision = changes.Revision
 	return nil
 }
 
-func (m *mirror[V]) replace(all []object, version string) {
+// countWith returns how many objects there would be after the changes, if none was deleted.
+func (m *mirror[V]) countWith(changes store.Changes) int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	count := len(m.versions)
+	for key := range changes.Written {
+		if m.versions[key] == "" {
+			count++
+		}
+	}
+	return count
+}
+
+// decode returns the objects that the mirror does not have at the same revision.
+func (m *mirror[V]) decode(changes store.Changes) (changed []*object, _ error) {
+	for key, written := range changes.Written {
+		version := strconv.FormatInt(written.Revision, 10)
+		m.mu.RLock()
+		had := m.versions[key]
+		m.mu.RUnlock()
+		if had == version {
+			continue
+		}
+		o, err := decodeStored(written.Value)
+		if err != nil || o.key() != key {
+			return nil, fmt.Errorf("the stored value of %s/%s cannot be read", m.path, key)
+		}
+		o.Metadata.ResourceVersion = version
+		changed = append(changed, o)
+	}
+	return changed, nil
+}
+
+// decodeStored takes any version of a kind, in protobuf or JSON.
+func decodeStored(value []byte) (*object, error) {
+	typed, _, err := scheme.Codecs.UniversalDeserializer().Decode(value, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(typed)
+	if err != nil {
+		return nil, err
+	}
+	o := new(object)
+	return o, json.Unmarshal(text, o)
+}
+
+func (o *object) key() string { return path.Join(o.Metadata.Namespace, o.Metadata.Name) }
+
+// replace takes a list from a watcher.
+func (m *mirror[V]) replace(all []object) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.kept, m.version = map[string]map[string]V{}, version
+	m.keepOnlyLocked(func(string) bool { return false })
 	for i := range all {
-		m.setLocked(&all[i], true)
+		m.setLocked(&all[i])
 	}
 }
 
-func (m *mirror[V]) watch(ctx context.Context, server *upstream.Server) error {
-	ctx, cancel := context.WithTimeout(ctx, watchTime+watchGrace)
-	defer cancel()
-	began := time.Now()
-	body, err := server.Open(ctx, fmt.Sprintf("%s?watch=true&timeoutSeconds=%d&resourceVersion=%s", m.path, watchTime/time.Second, url.QueryEscape(m.version)))
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	for changes := json.NewDecoder(body); ; {
-		var change struct {
-			Type   watch.EventType
-			Object object
-		}
-		switch err := changes.Decode(&change); {
-		case errors.Is(err, io.EOF) && time.Since(began) >= watchTime:
-			return nil
-		case err != nil:
-			return fmt.Errorf("%s: %w: %w", m.path, errCutShort, err)
-		case change.Type != watch.Added && change.Type != watch.Modified && change.Type != watch.Deleted:
-			m.version = ""
-			return fmt.Errorf("%s: %w", m.path, errCutShort)
-		}
-		m.mu.Lock()
-		m.setLocked(&change.Object, change.Type != watch.Deleted)
-		m.mu.Unlock()
-		m.version = change.Object.Metadata.ResourceVersion
+// change takes one change from a watcher.
+func (m *mirror[V]) change(o *object, exists bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if exists {
+		m.setLocked(o)
+	} else {
+		m.removeLocked(o.key())
 	}
 }
 
-func (m *mirror[V]) setLocked(o *object, exists bool) {
-	namespace, name := o.Metadata.Namespace, o.Metadata.Name
-	switch v, matters := m.digest(o); {
-	case !exists || !matters:
-		if delete(m.kept[namespace], name); len(m.kept[namespace]) == 0 {
-			delete(m.kept, namespace)
+func (m *mirror[V]) keepOnlyLocked(exists func(key string) bool) {
+	for key := range m.versions {
+		if !exists(key) {
+			m.removeLocked(key)
 		}
-	case m.kept[namespace] == nil:
-		m.kept[namespace] = map[string]V{name: v}
-	default:
-		m.kept[namespace][name] = v
+	}
+}
+
+func (m *mirror[V]) setLocked(o *object) {
+	m.removeLocked(o.key())
+	m.versions[o.key()] = o.Metadata.ResourceVersion
+	v, matters := m.digest(o)
+	if !matters {
+		return
+	}
+	if m.kept[o.Metadata.Namespace] == nil {
+		m.kept[o.Metadata.Namespace] = map[string]V{}
+	}
+	m.kept[o.Metadata.Namespace][o.Metadata.Name] = v
+}
+
+func (m *mirror[V]) removeLocked(key string) {
+	namespace, name := path.Split(key)
+	namespace = strings.TrimSuffix(namespace, "/")
+	delete(m.versions, key)
+	delete(m.kept[namespace], name)
+	if len(m.kept[namespace]) == 0 {
+		delete(m.kept, namespace)
 	}
 }

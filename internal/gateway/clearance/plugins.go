@@ -3,6 +3,7 @@ package clearance
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"regexp"
@@ -26,8 +27,8 @@ var (
 	webhookSeries = regexp.MustCompile(`^apiserver_authorization_(webhook|match_condition)_\w+\{`)
 	// Webhooks and policies that an apiserver reads from files are not in its API. They show here, from its start.
 	manifestSeries = regexp.MustCompile(`^apiserver_manifest_admission_config_controller_`)
-	// These change when an apiserver restarts, or loads other authorizers or encryption.
-	loadSeries = regexp.MustCompile(`^(process_start_time_seconds |apiserver_(encryption|authorization)_config_controller_automatic_reload_last_timestamp_seconds\{.*\bstatus="success")`)
+	// These change when an apiserver restarts, or loads other authorizers.
+	loadSeries = regexp.MustCompile(`^(process_start_time_seconds |apiserver_authorization_config_controller_automatic_reload_last_timestamp_seconds\{.*\bstatus="success")`)
 )
 
 // Every apiserver has these series from its start. The others appear only once there is something to count, so their absence means nothing without these.
@@ -48,6 +49,42 @@ type plugins struct {
 	auditing               bool              // it has a series that only an audit policy gives
 	tally
 	err error
+}
+
+func readPlugins(ctx context.Context, server APIServer) plugins {
+	found := readMetrics(ctx, server, "/metrics")
+	if found.err != nil {
+		return found
+	}
+	webhook, err := hasWebhook(ctx, server)
+	if webhook {
+		found.authorizers = append(found.authorizers, "Webhook")
+		found.loaded += " with a webhook"
+	}
+	found.err = err
+	return found
+}
+
+func readMetrics(ctx context.Context, server APIServer, path string) plugins {
+	metrics, err := server.Open(ctx, path)
+	if err != nil {
+		return plugins{err: err}
+	}
+	defer metrics.Close()
+	return pluginsIn(metrics)
+}
+
+// unchanged reports whether small requests can show that an apiserver is still the process whose plugins were read, and has no authorization webhook.
+func unchanged(ctx context.Context, server APIServer, examined *plugins) (bool, error) {
+	if slices.Contains(examined.authorizers, "Webhook") {
+		return false, nil
+	}
+	few := readMetrics(ctx, server, "/metrics/slis")
+	if few.err != nil && !withheld(few.err) {
+		return false, few.err
+	}
+	webhook, err := hasWebhook(ctx, server)
+	return !webhook && few.constant[startSeries] == examined.constant[startSeries], err
 }
 
 // pluginsIn reads an apiserver's metrics, which are the only place where it names them.

@@ -3,7 +3,6 @@ package clearance
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -13,18 +12,20 @@ import (
 	authorization "k8s.io/api/authorization/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-
-	"example.com/keyspace.git/internal/gateway/upstream"
+	"k8s.io/apimachinery/pkg/version"
 )
 
-// errNoEvidence marks an answer that lacks what the gateway looked for. What is missing is never taken to be in order.
-var errNoEvidence = errors.New("the gateway cannot tell what it would do")
+// NodePrefix comes before a node's name in its user's.
+const NodePrefix = "system:node:"
 
-func get(ctx context.Context, server *upstream.Server, path string, answer any) error {
+// Compared has the releases of Kubernetes with which TestDirect, in conformance/kubernetes, has passed.
+var Compared = []string{"1.31", "1.32", "1.33", "1.34", "1.35", "1.36", "1.37"}
+
+func get(ctx context.Context, server APIServer, path string, answer any) error {
 	return server.Ask(ctx, http.MethodGet, path, runtime.ContentTypeJSON, nil, answer)
 }
 
-func review(ctx context.Context, server *upstream.Server, resource string, question, answer any) error {
+func review(ctx context.Context, server APIServer, resource string, question, answer any) error {
 	body, err := json.Marshal(question)
 	if err != nil {
 		return err
@@ -32,9 +33,47 @@ func review(ctx context.Context, server *upstream.Server, resource string, quest
 	return server.Ask(ctx, http.MethodPost, "/apis/authorization.k8s.io/v1/"+resource, runtime.ContentTypeJSON, body, answer)
 }
 
+func checkRelease(ctx context.Context, server APIServer) error {
+	var v version.Info
+	err := get(ctx, server, "/version", &v)
+	if err != nil {
+		return err
+	}
+	return checkVersion(v)
+}
+
+func checkVersion(v version.Info) error {
+	release, emulated := v.Major+"."+strings.TrimSuffix(v.Minor, "+"), v.EmulationMajor+"."+v.EmulationMinor
+	if v.EmulationMinor != "" && emulated != release {
+		release += " as " + emulated
+	}
+	if !slices.Contains(Compared, release) {
+		return ObjectionError(fmt.Sprintf("it runs Kubernetes %s, and this gateway was compared only with %s", release, strings.Join(Compared, ", ")))
+	}
+	return nil
+}
+
+// checkPermission asks about a node and a namespace whose names nobody can have known. Authorizers other than webhooks
+// only ever grant, so what they let this node do, they let every node do, in every namespace. One question thus stands for all the nodes'.
+//
+// RBAC names the binding by which it grants. The authorizers that go by an apiserver's own flags and files give no reason.
+func checkPermission(ctx context.Context, server APIServer, op Op) (byRole bool, _ error) {
+	node, namespace, name := op.example()
+	asked := authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
+		User: node.GetName(), Groups: node.GetGroups(), ResourceAttributes: &authorization.ResourceAttributes{
+			Verb: ops[op].verb, Group: op.API().Group, Version: "v1", Resource: op.API().Resource, Namespace: namespace, Name: name,
+		},
+	}}
+	err := review(ctx, server, "subjectaccessreviews", asked, &asked)
+	if err == nil && !asked.Status.Allowed {
+		return false, ObjectionError("it does not let every node " + op.String())
+	}
+	return asked.Status.Reason != "", err
+}
+
 // hasWebhook reports whether an apiserver may have an authorization webhook. Its metrics could only fail to name one.
 // But a webhook cannot list what it allows, so an apiserver that calls its list of the gateway's rights complete has none.
-func hasWebhook(ctx context.Context, server *upstream.Server) (bool, error) {
+func hasWebhook(ctx context.Context, server APIServer) (bool, error) {
 	question := authorization.SelfSubjectRulesReview{Spec: authorization.SelfSubjectRulesReviewSpec{Namespace: metav1.NamespacePublic}}
 	var answer struct{ Status struct{ Incomplete *bool } }
 	err := review(ctx, server, "selfsubjectrulesreviews", question, &answer)
@@ -43,7 +82,7 @@ func hasWebhook(ctx context.Context, server *upstream.Server) (bool, error) {
 
 // checkAdmissionAPI objects to an apiserver that serves a kind of rule which the gateway does not follow.
 // So a resource that is not found in any of the followed versions is known to be turned off, and not to have moved.
-func checkAdmissionAPI(ctx context.Context, server *upstream.Server) error {
+func checkAdmissionAPI(ctx context.Context, server APIServer) error {
 	var group metav1.APIGroup
 	err := get(ctx, server, "/apis/"+admissionregistration.GroupName, &group)
 	if err != nil {

@@ -3,106 +3,144 @@ package clearance
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
+	"math/rand/v2"
 	"path"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/gateway/store"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
-	// The gateway reads the store this often, and takes a shard for down after so long with no answer.
-	readEvery, downAfter = 500 * time.Millisecond, time.Second
-
-	catchUpTimeout = 2 * time.Second
-	// A consistent list is repeated at the next apiserver, since one may have met a silent router.
-	repeatAfter, mostRepeats = 250 * time.Millisecond, 3
+	// The gateway takes a shard for down after so long with no answer.
+	downAfter = time.Second
+	// This is short, so that a frozen apiserver leaves time to ask another.
+	locateTimeout = 5 * time.Second
 )
 
-// errOutage means that neither the gateway nor its apiservers can read the rules. An apiserver would judge a forwarded
-// write by its caches, so the gateway goes on judging by those too. See journal/bugs/an-outage-of-the-rules-fails-renewals.md.
-var errOutage = errors.New("the shard that holds the rules is down")
+// Where the apiservers keep a resource.
+const (
+	notLocated int32 = iota
+	inTheStore
+	elsewhere
+)
 
-// A source is one resource's rules in the store. It tells an apiserver that is cut off from them from their outage.
+// A source is where one resource's objects can be read: in the store, if the apiservers keep them there, and at the apiservers.
 type source struct {
-	path string
-	down atomic.Bool // to the gateway's own reads
+	path    string // of its collection in the API
+	store   Store
+	servers []APIServer
+
+	place atomic.Int32
+	down  atomic.Bool // the store holds them, yet neither serves nor denies the gateway's reads
+
+	// These belong to the caller of changes.
+	answeredAt    time.Time
+	hasNamespaces bool // as the store last said
 }
 
-// followSource returns a source that works until ctx ends.
-func followSource(ctx context.Context, o Options, at string) *source {
-	s := &source{path: at}
-	go func() {
-		for answered := time.Now(); pause.For(ctx, readEvery); {
-			reading, cancel := context.WithTimeout(ctx, downAfter)
-			if !o.Unanswered(reading, path.Base(at)) {
-				answered = time.Now()
-			}
-			cancel()
-			s.down.Store(time.Since(answered) >= downAfter)
-		}
-	}()
-	return s
-}
+func (s *source) resource() string { return path.Base(s.path) }
 
-// A witness is an apiserver whose cache has reached the store's present version.
-type witness struct {
-	server  *upstream.Server
-	version int64
-}
-
-// catchUp finds a witness, and gives the first apiserver a head start. It fails at once if that one lacks the resource.
-func (s *source) catchUp(ctx context.Context, servers ...*upstream.Server) (witness, error) {
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+// changes reads the store, and finds whether their shard is down.
+func (s *source) changes(ctx context.Context, since int64) (changes store.Changes, err error) {
+	ctx, cancel := context.WithTimeout(ctx, downAfter)
 	defer cancel()
-	type answer struct {
-		witness
-		err error
+	if s.answeredAt.IsZero() {
+		s.answeredAt = time.Now()
 	}
-	answers := make(chan answer, 1+mostRepeats)
-	ask := func(server *upstream.Server) {
-		version, err := s.presentVersion(ctx, server)
-		answers <- answer{witness{server, version}, err}
+	place := s.place.Load()
+	switch place {
+	case inTheStore:
+		changes, err = s.store.Changes(ctx, s.resource(), since)
+	case notLocated: // as it stays in a gateway that starts during their outage
+		err = s.tryStore(ctx)
 	}
-	go ask(servers[0])
-	refused := false
-	for repeats, due, failure := 0, time.Tick(repeatAfter), context.DeadlineExceeded; ; {
-		select {
-		case a := <-answers:
-			if failure = a.err; a.err == nil || a.server == servers[0] && notFound(a.err) {
-				return a.witness, a.err
-			}
-			refused = refused || refusal(a.err)
-		case <-due:
-			if repeats++; repeats > 1 && !refused && s.down.Load() {
-				return witness{}, errOutage
-			}
-			if repeats <= mostRepeats {
-				go ask(servers[repeats%len(servers)])
-			}
-		case <-ctx.Done():
-			return witness{}, fmt.Errorf("the present rules cannot be read: %w", failure)
+	if err == nil || errors.Is(err, store.ErrDenied) {
+		s.answeredAt = time.Now()
+	}
+	s.down.Store(time.Since(s.answeredAt) >= downAfter)
+	if place != inTheStore {
+		return changes, errNotLocated
+	}
+	return changes, err
+}
+
+// tryStore succeeds at once beside an etcd that has the namespaces, since this store's silence then says nothing of the rules.
+func (s *source) tryStore(ctx context.Context) error {
+	has, err := s.store.HasNamespaces(ctx)
+	if err == nil || errors.Is(err, store.ErrDenied) {
+		s.hasNamespaces = has
+	}
+	if !s.hasNamespaces {
+		return nil
+	}
+	_, err = s.store.Revision(ctx, s.resource())
+	return err
+}
+
+// keepLocating finds out now and then whether the apiservers keep the resource in the store. While none answers, the last result stands.
+func (s *source) keepLocating(ctx context.Context) {
+	for retry := retryAfter; ctx.Err() == nil; {
+		ready := slices.DeleteFunc(slices.Clone(s.servers), func(server APIServer) bool { return !server.Ready() })
+		if len(ready) == 0 {
+			retry = retryAfter
+			pause.For(ctx, retryAfter)
+			continue
+		}
+		place, err := s.locate(ctx, ready[rand.N(len(ready))])
+		if err == nil {
+			s.place.Store(place)
+		}
+		if place == inTheStore {
+			retry = retryAfter
+			pause.For(ctx, checkEvery)
+		} else {
+			pause.For(ctx, retry)
+			retry = min(2*retry, checkEvery)
 		}
 	}
 }
 
-// refusal reports whether an apiserver turned the gateway away, which says nothing of its store.
-func refusal(err error) bool {
-	status, ok := errors.AsType[*upstream.StatusError](err)
-	return ok && status.Code < http.StatusInternalServerError && status.Code != http.StatusNotFound
+// locate asks for the version of a consistent list, which is the revision of the apiserver's store. It must lie between
+// two readings of this store's. Keys alone would show nothing: an empty prefix may be another store's, and a full one an old copy.
+func (s *source) locate(ctx context.Context, server APIServer) (place int32, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	before, err := s.store.Revision(ctx, s.resource())
+	if err != nil {
+		return notLocated, err
+	}
+	version, err := presentVersion(ctx, server, s.path)
+	if notFound(err) && optional(s.path) { // it is turned off, and would be stored beside its kin
+		version, err = presentVersion(ctx, server, admissionAPI+hookResources[0])
+	}
+	if err != nil {
+		return notLocated, err
+	}
+	after, err := s.store.Revision(ctx, s.resource())
+	if err != nil {
+		return notLocated, err
+	}
+	if version < before || version > after {
+		return elsewhere, nil
+	}
+	has, err := s.store.HasNamespaces(ctx) // or else two stores' revisions have only crossed
+	if !has {
+		return elsewhere, err
+	}
+	return inTheStore, err
 }
 
 // presentVersion makes a consistent list. An apiserver answers that once its cache of the resource has reached the store's version.
-func (s *source) presentVersion(ctx context.Context, server *upstream.Server) (int64, error) {
+func presentVersion(ctx context.Context, server APIServer, collection string) (int64, error) {
 	var list struct{ Metadata metav1.ListMeta }
-	if err := server.Ask(ctx, http.MethodGet, s.path+"?limit=1", runtime.ContentTypeJSON, nil, &list); err != nil {
+	err := get(ctx, server, collection+"?limit=1", &list)
+	if err != nil {
 		return 0, err
 	}
 	return strconv.ParseInt(list.Metadata.ResourceVersion, 10, 64)

@@ -37,6 +37,8 @@ const (
 
 var errUncounted = fmt.Errorf("%w, since its metrics do not count what its audit policy leaves out", errNoEvidence)
 
+var errReloaded = errors.New("it has restarted, or loaded other authorizers")
+
 var errTooBusy = errors.New("it serves too many other requests for a test of its audit policy or authorizers, which the gateway will repeat")
 
 var (
@@ -63,28 +65,30 @@ func (t *tally) add(line []byte) {
 }
 
 // keepCounting checks each statement until it has held. It then holds until the apiserver loads other settings.
-func (i *inspector) keepCounting(ctx context.Context, first plugins) {
+func (i *inspector) keepCounting(ctx context.Context, found *plugins) {
 	due, wait := time.Now().Add(recountAfter), recountAfter
+	var tried, held [opCount]bool
 	for alive := true; alive; alive = pause.For(ctx, askEvery) {
 		again := time.Now().After(due)
 		if again {
 			wait = min(2*wait, longestRecountAfter)
 			due = time.Now().Add(wait)
 		}
-		settle := func(e *evidence, check func() error) { // nobody else writes e meanwhile
-			if e.at.IsZero() && (e.err == nil || again) {
-				err := check()
-				i.mu.Lock()
-				defer i.mu.Unlock()
-				e.learn(time.Now(), err)
-			}
-		}
 		for _, op := range i.ops {
 			if !i.server.Ready() {
 				break
 			}
-			settle(&i.ordered[op], func() error { return i.checkOrder(ctx, op, first) })
-			if files := i.files.Load(); first.auditing && i.options.Unaudited && files.audit != nil && !files.auditsAsARule(op) {
+			if !held[op] && (!tried[op] || again) {
+				err := i.checkOrder(ctx, op, found)
+				tried[op], held[op] = true, err == nil
+				for _, other := range i.ops { // a wrong order counts against every op that has not passed its own test
+					if other == op || objects(err) && other.OfKubelets() && !held[other] {
+						i.learnOrder(other, err)
+					}
+				}
+			}
+			files := i.files.Load()
+			if found.auditing && i.options.Unaudited && files.audit != nil && !files.auditsAsARule(op) {
 				i.testPolicy(ctx, scope{op: op})
 			}
 		}
@@ -92,7 +96,16 @@ func (i *inspector) keepCounting(ctx context.Context, first plugins) {
 	}
 }
 
-func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
+// learnOrder keeps an apiserver that is too busy for the test from passing by its earlier settings. That is still no objection.
+func (i *inspector) learnOrder(op Op, err error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	ordered := &i.findings[op].ordered
+	ordered.learn(err, true)
+	ordered.passed = ordered.passed && !errors.Is(err, errTooBusy)
+}
+
+func (i *inspector) checkOrder(ctx context.Context, op Op, p *plugins) error {
 	if !i.options.NodeAuthorizerFirst || !op.OfKubelets() || !slices.Contains(p.authorizers, "Webhook") {
 		return nil // nothing rests on the order
 	}
@@ -107,11 +120,11 @@ func (i *inspector) checkOrder(ctx context.Context, op Op, p plugins) error {
 // rises by less than half as much is the one that counts the feigned requests. That must happen several times in a row.
 func (i *inspector) count(ctx context.Context, s scope, objection ObjectionError, judge func(before, after tally, n float64) (holds, fails bool)) error {
 	readAt := time.Now()
-	last := i.readPlugins(ctx)
+	last := i.readTally(ctx)
 	recount := func(n int) (holds, fails bool) {
 		before := last
 		readAt = time.Now()
-		if last = i.readPlugins(ctx); last.loaded != before.loaded {
+		if last = i.readTally(ctx); last.loaded != before.loaded {
 			last.err = cmp.Or(last.err, errReloaded)
 		}
 		if last.err != nil {
@@ -143,6 +156,12 @@ func (i *inspector) count(ctx context.Context, s scope, objection ObjectionError
 	return cmp.Or(last.err, errTooBusy)
 }
 
+func (i *inspector) readTally(ctx context.Context) plugins {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return readMetrics(ctx, i.server, "/metrics")
+}
+
 // A streak is how many contrasts in a row have agreed.
 type streak int
 
@@ -155,14 +174,14 @@ func (s *streak) add(agrees bool) (enough bool) {
 
 // loggedAmong feigns n requests of each scope, and returns how many requests of anybody's were logged meanwhile.
 func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int, error) {
-	before := i.readPlugins(ctx)
+	before := i.readTally(ctx)
 	if before.err != nil {
 		return 0, before.err
 	}
 	if err := i.feign(ctx, n, scopes...); err != nil {
 		return 0, err
 	}
-	after := i.readPlugins(ctx)
+	after := i.readTally(ctx)
 	if after.loaded != before.loaded {
 		return 0, cmp.Or(after.err, errReloaded)
 	}
@@ -174,7 +193,7 @@ func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int
 
 // feign sends n requests of each scope. It makes up another node for each, so that no cache answers in a webhook's place.
 func (i *inspector) feign(ctx context.Context, n int, scopes ...scope) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(max(feignedAtOnce, n/8))

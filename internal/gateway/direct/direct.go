@@ -1,15 +1,14 @@
 // Package direct writes nodes' Events and Leases to their shards as an apiserver would, and answers in its place.
 //
-// It answers only a write that is cleared, that package objects takes, and whose swap succeeds. It declines all else, which is then forwarded,
-// so it words none of the apiserver's errors. No write is applied twice: a request is declined or shed only while every swap
+// It answers only a write that is cleared, that package objects takes, and whose swap succeeds. Of the apiserver's errors it words only
+// a stale Lease's conflict and a missing Event's 404, after a linearizable read. It declines all else, which is then forwarded.
+// No write is applied twice: a request is declined or shed only while every swap
 // for it is known not to have been applied, and the first whose outcome is unknown ends it as Lost.
 package direct
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -36,9 +35,6 @@ type Writer struct {
 	finder    *finder.Finder // nil unless it writes Events
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
-	prefix    string       // of the apiservers' keys
-
-	holdsRules atomic.Bool // the store had the namespaces when it last answered
 }
 
 // A table is where one resource is stored.
@@ -53,7 +49,7 @@ func (t *table) key(namespace, name string) string { return t.prefix + namespace
 
 // Start returns a Writer that works until ctx ends. It remembers up to copyBytes of each resource's objects.
 func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
-	d := &Writer{prefix: o.Cluster.EtcdPrefix, tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
+	d := &Writer{tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
 	for _, resource := range o.Resources {
 		prefix := o.Cluster.EtcdPrefix + string(resource) + "/"
 		endpoints := o.Cluster.Endpoints(o.Cluster.Owner([]byte(prefix)))
@@ -68,28 +64,14 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	}
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
-	d.Clearance, err = clearance.Start(ctx, clearance.Options{Settings: o.Settings, APIServers: apiservers.Servers(), Probe: d.probe, Unanswered: d.unanswered, Refusal: d.refusal, Log: log})
+	d.Clearance, err = clearance.Start(ctx, clearance.Options{
+		Settings: o.Settings, APIServers: clearance.APIServersOf(apiservers), Store: storedRules{d.unified, o.Cluster.EtcdPrefix}, Probe: d.probe, Refusal: d.refusal, Log: log,
+	})
 	return d, err
 }
 
 func (d *Writer) refusal(resource clearance.Resource) error {
 	return d.tables[resource].refusal.cause()
-}
-
-// unanswered is false beside an etcd that has the namespaces, since this store's silence then says nothing of the rules.
-func (d *Writer) unanswered(ctx context.Context, resource string) bool {
-	peeked := make(chan struct{})
-	d.unified.Peek(ctx, d.prefix+"namespaces/"+probeNamespace, func(found store.Copy, err error) {
-		if err == nil || errors.Is(err, store.ErrDenied) {
-			d.holdsRules.Store(found.Revision > 0)
-		}
-		close(peeked)
-	})
-	answer := make(chan error, 1)
-	d.unified.Read(ctx, d.prefix+resource+"/", func(_ store.Copy, err error) { answer <- err })
-	err := <-answer
-	<-peeked
-	return err != nil && !errors.Is(err, store.ErrDenied) && d.holdsRules.Load()
 }
 
 // Narrow is the finder's, for any GET. It needs the evidence for direct writes, which shows that the apiservers read their Events from this store.
@@ -99,6 +81,9 @@ func (d *Writer) Narrow(ctx context.Context, caller identity.Caller, namespace, 
 	}
 	return d.finder.Narrow(ctx, caller, namespace, query)
 }
+
+// Renews reports whether nodes can renew their Leases here with no apiserver. A nil Writer renews none.
+func (d *Writer) Renews() bool { return d != nil && d.Clearance.ClearsAsARule(clearance.UpdateLease) }
 
 // EventLag is the Lag of the Events' shard.
 func (d *Writer) EventLag() time.Duration {

@@ -10,12 +10,14 @@ import (
 	"time"
 
 	core "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/objects"
 	"example.com/keyspace.git/internal/gateway/store"
 )
 
@@ -120,15 +122,23 @@ var answers = sync.Pool{New: func() any { return new(apicall.Answer) }}
 func (w *write) reply(revision int64) {
 	a := answers.Get().(*apicall.Answer)
 	defer answers.Put(a)
-	contentType := runtime.ContentTypeProtobuf
-	if w.json {
-		contentType = runtime.ContentTypeJSON
-	}
 	if a.Status = http.StatusOK; w.op.Creates() {
 		a.Status = http.StatusCreated
 	}
 	a.Body = w.result.AppendReply(a.Body[:0], revision, w.json)
-	a.Fields = append(a.Fields[:0], h2.Field{Name: "content-type", Value: contentType}, apicall.NoCache, h2.Field{Name: "content-length", Value: strconv.Itoa(len(a.Body))})
 	w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision}) // whoever takes it may overwrite it
+	w.answer(a)
+}
+
+func (w *write) refuse(refusal *apierrors.StatusError) {
+	w.answer(&apicall.Answer{Status: int(refusal.ErrStatus.Code), Body: objects.AppendRefusal(nil, refusal, w.json)})
+}
+
+func (w *write) answer(a *apicall.Answer) {
+	contentType := runtime.ContentTypeProtobuf
+	if w.json {
+		contentType = runtime.ContentTypeJSON
+	}
+	a.Fields = append(a.Fields[:0], h2.Field{Name: "content-type", Value: contentType}, apicall.NoCache, h2.Field{Name: "content-length", Value: strconv.Itoa(len(a.Body))})
 	w.done(Answered, *a)
 }

@@ -34,7 +34,7 @@ const (
 // A probe has an apiserver write an object of its own, and compares what reaches the store with what the gateway would have
 // put there, byte for byte. That finds another store, prefix or encoding, encryption, and any change that is made to every object.
 type probe struct {
-	server           *upstream.Server
+	server           clearance.APIServer
 	table            *table
 	collection, name string
 
@@ -42,7 +42,7 @@ type probe struct {
 	ttlLease int64
 }
 
-func (d *Writer) probe(ctx context.Context, server *upstream.Server, api schema.GroupResource) error {
+func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api schema.GroupResource) error {
 	p := &probe{server: server, table: d.tables[clearance.Resource(api.Resource)], collection: corePath, name: "keyspace-gateway-" + strings.ToLower(rand.Text())}
 	run := p.event
 	switch api.Group {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/objects"
@@ -32,6 +34,7 @@ type write struct {
 
 	key        string
 	remembered bool // it is being tried on a copy from memory
+	current    bool // it is being tried on what a linearizable read has found
 	result     objects.Write
 }
 
@@ -73,16 +76,44 @@ func (w *write) read(found store.Copy, err error) {
 }
 
 func (w *write) peeked(found store.Copy, err error) {
-	if found.Revision == 0 { // only an apiserver's linearizable read may say that the object is missing
+	switch {
+	case err != nil:
 		w.settle(0, err)
-	} else {
+	case found.Revision == 0:
+		w.table.shard.Read(w.ctx, w.key, w.reread)
+	default:
 		w.swap(found)
 	}
 }
 
+// reread has the result of a linearizable read. Only that may say that an object is missing, or newer than the caller's.
+func (w *write) reread(found store.Copy, err error) {
+	w.current = true
+	var refusal *apierrors.StatusError
+	switch {
+	case err != nil:
+	case w.op == clearance.UpdateLease:
+		refusal = objects.StaleLease(w.request(), found.Value, found.Revision)
+	case found.Revision == 0:
+		refusal = objects.MissingEvent(w.request(), w.op.API())
+	}
+	switch {
+	case refusal != nil:
+		w.refuse(refusal)
+	case found.Revision == 0:
+		w.settle(0, err)
+	default:
+		w.swap(found)
+	}
+}
+
+func (w *write) request() objects.Request {
+	return objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now()}
+}
+
 // swap applies the request to a copy, and stores the result if the copy is still current.
 func (w *write) swap(old store.Copy) {
-	r := objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now()}
+	r := w.request()
 	var ok bool
 	if w.op == clearance.PatchEvent && w.remembered {
 		w.result, ok = objects.PatchOwnEvent(r, old.Value)
@@ -115,6 +146,8 @@ func (w *write) settle(revision int64, err error) {
 	case err == nil && w.remembered:
 		w.remembered = false
 		w.table.shard.Peek(w.ctx, w.key, w.peeked)
+	case err == nil && w.op == clearance.UpdateLease && !w.current:
+		w.table.shard.Read(w.ctx, w.key, w.reread)
 	case errors.Is(err, store.ErrBusy) && w.op.Resource() == clearance.Events:
 		w.done(Shed, apicall.Answer{})
 	case !store.InDoubt(err):

@@ -56,7 +56,7 @@ func decodeJSON(b []byte, into any) bool {
 	return err == nil && len(unknownOrRepeated) == 0
 }
 
-func appendProtobuf(b []byte, kind schema.GroupVersionKind, o object) []byte {
+func appendProtobuf(b []byte, kind schema.GroupVersionKind, o encodable) []byte {
 	var envelope runtime.Unknown
 	envelope.APIVersion, envelope.Kind = kind.ToAPIVersionAndKind()
 	size := o.Size()
@@ -66,7 +66,7 @@ func appendProtobuf(b []byte, kind schema.GroupVersionKind, o object) []byte {
 	return b[:len(b)+n]
 }
 
-func appendJSON(b []byte, kind schema.GroupVersionKind, o object) []byte {
+func appendJSON(b []byte, kind schema.GroupVersionKind, o encodable) []byte {
 	o.GetObjectKind().SetGroupVersionKind(kind)
 	out := bytes.NewBuffer(b)
 	utilruntime.Must(json.NewEncoder(out).Encode(o)) // its times are ordinary, and its managed fields are JSON

@@ -1,8 +1,8 @@
 // Package objects turns a kubelet's write of an Event or a Lease into the value that kube-apiserver would store, and its reply.
 //
 // Each function takes only the plain shapes that kubelets send, for which the apiserver's defaults, validation and tracking of
-// fields come to a few known steps. It declines all else, including whatever the apiserver would refuse, warn of or leave
-// unwritten, and the caller then forwards the request. Nothing here authorizes or admits a write.
+// fields come to a few known steps. It declines all else, including whatever the apiserver would warn of, leave unwritten or refuse,
+// but for the two refusals in refusals.go. The caller then forwards the request. Nothing here authorizes or admits a write.
 package objects
 
 import (
@@ -43,11 +43,15 @@ type Write struct {
 	kind *schema.GroupVersionKind // of the request
 }
 
-type object interface {
+type encodable interface {
 	runtime.Object
-	metav1.Object
 	runtime.ProtobufMarshaller
 	Size() int
+}
+
+type object interface {
+	encodable
+	metav1.Object
 	Unmarshal([]byte) error
 }
 

@@ -14,8 +14,9 @@ import (
 func (s *Shard) Scan(ctx context.Context, prefix, from string, revision int64, visit func(key, value []byte) bool) (int64, error) {
 	const responseField = 1
 	if revision == 0 {
-		reply, err := s.await(pb.KV_Range_FullMethodName, rangeOf(from, false))
-		if revision = revisionOf(reply); revision <= 0 {
+		var err error
+		revision, err = s.Revision(ctx, from)
+		if err != nil {
 			return 0, errors.Join(ErrUnapplied, err)
 		}
 	}

@@ -81,7 +81,7 @@ func (s *Shard) find(ctx context.Context, request []byte, done func(Copy, error)
 
 // Get waits for the present copy, and its TTL lease or 0.
 func (s *Shard) Get(key string) (found Copy, lease int64, err error) {
-	return copyIn(s.await(pb.KV_Range_FullMethodName, rangeOf(key, false)))
+	return copyIn(s.await(context.Background(), pb.KV_Range_FullMethodName, rangeOf(key, false)))
 }
 
 // GrantedTTL returns the seconds for which a TTL lease was granted. It fails unless that was through the same ports.
@@ -182,7 +182,7 @@ func beforeAnyWrite(err error) error {
 
 // askInt makes a call about a TTL lease, whose request has one integer field, and returns one of the reply's, which must not be 0.
 func (s *Shard) askInt(method string, field byte, value int64, replyField byte) (int64, error) {
-	reply, err := s.await(method, etcdwire.AppendInt(nil, field, value))
+	reply, err := s.await(context.Background(), method, etcdwire.AppendInt(nil, field, value))
 	if err != nil {
 		return 0, err
 	}
@@ -192,9 +192,9 @@ func (s *Shard) askInt(method string, field byte, value int64, replyField byte) 
 	return 0, errNoTTLLease
 }
 
-func (s *Shard) await(method string, request []byte) (reply []byte, err error) {
+func (s *Shard) await(ctx context.Context, method string, request []byte) (reply []byte, err error) {
 	finished := make(chan struct{})
-	s.ask(context.Background(), method, request, func(lent []byte, failure error) {
+	s.ask(ctx, method, request, func(lent []byte, failure error) {
 		reply, err = bytes.Clone(lent), failure
 		close(finished)
 	})

@@ -22,6 +22,9 @@ import (
 const (
 	probeEvery   = 250 * time.Millisecond
 	probeTimeout = time.Second
+	// Each check costs an apiserver over a millisecond, for every gateway. So one that is well is asked half as often,
+	// and is given a head start for all its checks before it is asked for its own alone.
+	wellProbeEvery, headStart = 2 * probeEvery, 50 * time.Millisecond
 	// An apiserver's belief in the gateway is checked when its health or the credentials change, and this often.
 	beliefEvery   = 10 * time.Second
 	beliefTimeout = 3 * time.Second
@@ -56,12 +59,19 @@ type prober struct {
 }
 
 func (p *prober) run(ctx context.Context) {
-	for pause.For(ctx, probeEvery) {
+	for pause.For(ctx, p.interval()) {
 		if err := p.probe(ctx); ctx.Err() == nil {
 			p.report(err)
 		}
 	}
 	p.server.transports.Load().retire()
+}
+
+func (p *prober) interval() time.Duration {
+	if p.server.health.Load() == ready {
+		return wellProbeEvery
+	}
+	return probeEvery
 }
 
 func (p *prober) report(err error) {
@@ -101,14 +111,28 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 		defer cancel()
 		return ask(t.own, p.server.request(ctx, http.MethodGet, path, ""), nil)
 	}
+	var allErr error
+	all := make(chan struct{})
+	go func() {
+		defer close(all)
+		_, allErr = check("/readyz")
+	}()
+	select {
+	case <-all:
+		if allErr == nil {
+			return ready, nil
+		}
+	case <-time.After(headStart):
+	}
 	switch status, err := check(ownChecks); {
 	case status == 0:
 		return silent, err
 	case err != nil:
 		return unready, err
 	}
-	if _, err := check("/readyz"); err != nil {
-		return storeInDoubt, fmt.Errorf("its checks of the store or a KMS: %w", err)
+	<-all
+	if allErr != nil {
+		return storeInDoubt, fmt.Errorf("its checks of the store or a KMS: %w", allErr)
 	}
 	return ready, nil
 }

@@ -60,6 +60,11 @@ type failedDial struct {
 // every apiserver's checks at once, and must not make all gateways unready or stop their direct writes to the other shards.
 func (s *Server) Ready() bool { return s.health.Load() >= storeInDoubt && s.believes.Load() != nil }
 
+// Health is higher for an apiserver that passes more of its checks.
+func (s *Server) Health() int32 { return s.health.Load() }
+
+func (s *Server) String() string { return s.Host }
+
 // HealthiestFirst orders apiservers.
 func HealthiestFirst(a, b *Server) int { return cmp.Compare(b.health.Load(), a.health.Load()) }
 
