@@ -116,10 +116,11 @@ func (c *Crew) StopChanges(struct{}, *struct{}) error {
 
 // A Backlog counts what nodes have not caught up with.
 type Backlog struct {
-	Watches       int64 // that they need
-	ClosedWatches int64
+	Watches       int64 `json:"watches"` // that they need
+	ClosedWatches int64 `json:"closed_watches"`
 	// These have waited for longer than overdueAfter.
-	Statuses, Events int64
+	Statuses int64 `json:"overdue_statuses"`
+	Events   int64 `json:"overdue_events"`
 }
 
 const overdueAfter = 2 * time.Second

@@ -14,7 +14,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
 
-// FirstLists counts the lists by which nodes' watches began. Any further one is one of record.Relists.
+// FirstLists counts the lists that nodes' new watches have asked for. Any list after the first that succeeded is one of record.Relists.
 // A watch that asks for initial events counts as a list.
 const FirstLists = "first lists"
 
@@ -32,7 +32,6 @@ type informer struct {
 
 	state struct {
 		sync.Mutex
-		listed   bool      // it has asked for a list
 		open     bool      // it has a watch, and all the objects from before that
 		brokenAt time.Time // if its last watch broke, and it has no new one yet
 	}
@@ -74,14 +73,12 @@ func (i *informer) list(ctx context.Context, o metav1.ListOptions) (runtime.Obje
 }
 
 func (i *informer) countList() {
-	i.state.Lock()
-	defer i.state.Unlock()
-	if i.state.listed {
+	select {
+	case <-i.synced:
 		i.notes.count(record.Relists)
-	} else {
+	default:
 		i.notes.count(FirstLists)
 	}
-	i.state.listed = true
 }
 
 func (i *informer) watch(ctx context.Context, o metav1.ListOptions) (watch.Interface, error) {
