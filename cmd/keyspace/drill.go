@@ -116,12 +116,16 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.StringVar((*string)(&p.Calls), "calls", string(p.Calls), "send what this kube-apiserver does: 1.34 (to 1.37) or 1.38; or writes-only, with no gets and a watch for each node")
 	flags.BoolVar(&p.Encrypted, "encrypted", p.Encrypted, "store values that do not compress, as apiservers that encrypt do")
 	flags.IntVar(&p.Apiservers, "apiservers", p.Apiservers, "apiservers that each watch every resource but Events, in place of the scale's share")
+	flags.BoolVar(&p.ClientV3, "clientv3", p.ClientV3, "call over etcd's stock client, as kube-apiserver does, and not over the drill's cheaper one")
+	flags.IntVar(&p.Seats, "seats", p.Seats, "events that each of the drill's processes has in flight, while others queue; 0 for no queue")
+	flags.BoolVar(&p.WaitForGrants, "wait-for-grants", p.WaitForGrants, "hold events back while their next TTL lease is granted, as kube-apiserver does")
 	flags.DurationVar(&p.RestartApiservers, "restart-apiservers", p.RestartApiservers, "have every apiserver list and watch anew, this long after the start")
 	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
 	flags.Float64Var(&p.Surge, "surge", p.Surge, "multiply the event rate by this during the middle third of the flood")
 	flags.DurationVar(&p.FloodTTL, "event-ttl", p.FloodTTL, "how long the flood's events live")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
+	flags.Float64Var(&p.ReadRate, "read-rate", p.ReadRate, "consistent reads of the apiservers' caches of pods per second")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
 	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects that bad-rollout, largest-cluster and full-size store in the default shard beforehand")
 	flags.IntVar(&p.Namespaces, "namespaces", p.Namespaces, "namespaces that the flood is spread over")
@@ -159,6 +163,7 @@ func drillPlan(name string, scale float64, given *pflag.FlagSet) (*plan.Plan, er
 			err = errors.Join(err, fields.Set(f.Name, f.Value.String()))
 		}
 	})
+	s.Fit(p)
 	return p, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.com/keyspace.git/internal/testkit/drill/actor"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
@@ -33,7 +34,8 @@ func drillRigCommand() *cobra.Command {
 
 Three stores, two clients and the node agents each get a network namespace and
 a share of the cores that this command may use. With fewer than 32, the load,
-memory and link rate shrink in proportion. It needs Linux, root, ip and tc.
+memory and link rate shrink in proportion. It needs Linux, root, ip and tc,
+and nft to lose packets.
 It exits with 0 if the drill could be played and no answer was wrong.`,
 		Args: cobra.NoArgs,
 	}
@@ -48,6 +50,8 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 	flags.IntVar(&o.DiskMiB, "disk", 0, "give each store a disk of this many MiB, in memory")
 	flags.BoolVar(&o.Cut, "cut", false, "during the flood, cut the path between the agents and the lease leader's machine")
 	flags.IntVar(&o.Routers, "routers", 1, "routers of each lane on each client")
+	flags.Float64Var(&o.LossPercent, "loss", 0, "during the flood, lose this percentage of the packets that arrive at each machine")
+	flags.StringSliceVar(&o.LossAt, "loss-at", nil, "lose packets only at these machines: store-1 to store-3, client-1, client-2 or agents")
 	flags.StringVar(&o.Keyspace, "keyspace", "", "the build to play against (default: this one)")
 	flags.StringVar(&o.Etcd, "etcd", "", "play against three members of this etcd program")
 	flags.BoolVar(&o.Split, "split", false, "with --etcd, run three clusters: for events, for leases and for the rest")
@@ -74,6 +78,9 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 		}
 		if o.Plan.EventRate *= flood; !flags.Changed("gate") {
 			o.Plan.GateP99 = gate
+		}
+		if err := takeRigSetup(&o, flags); err != nil {
+			return err
 		}
 		if o.Executable, err = os.Executable(); err != nil {
 			return err
@@ -106,6 +113,24 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 		return err
 	}
 	return cmd
+}
+
+// takeRigSetup gives the rig what its scenario asks for, unless a flag says otherwise.
+func takeRigSetup(o *rig.Options, given *pflag.FlagSet) error {
+	s, err := scenario.Named(o.Plan.Scenario)
+	if err != nil || s.Rig == nil {
+		return err
+	}
+	if !given.Changed("routers") {
+		o.Routers = s.Rig.Routers
+	}
+	if !given.Changed("loss") {
+		o.LossPercent = s.Rig.LossPercent
+	}
+	if !given.Changed("loss-at") {
+		o.LossAt = s.Rig.LossAt
+	}
+	return nil
 }
 
 func drillProbeCommand() *cobra.Command {

@@ -85,6 +85,9 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	if s.Script != nil && len(o.Plan.Endpoints) > 0 && o.Site == nil {
 		return nil, fmt.Errorf("scenario %s acts on the store's processes, so it needs --dir or a cluster of its own, not endpoints", s.Name)
 	}
+	if s.Rig != nil && o.Site == nil {
+		return nil, fmt.Errorf("scenario %s loses packets, so it needs `keyspace drill rig`", s.Name)
+	}
 	if !o.StartAt.IsZero() {
 		o.Plan.JoinTroupe(o.StartAt)
 	}

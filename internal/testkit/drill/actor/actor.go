@@ -42,18 +42,17 @@ type Env struct {
 }
 
 // Pool returns the process's connections to a resource. Resources with the same
-// endpoints share them. Call it from Prepare only.
+// endpoints share them, except over clientv3, as in kube-apiserver. Call it from Prepare only.
 func (e *Env) Pool(ctx context.Context, r plan.Resource) (*client.Pool, error) {
 	endpoints := e.Plan.Endpoints[r]
 	name := strings.Join(endpoints, ",")
+	if e.Plan.ClientV3 {
+		name = string(r)
+	}
 	if pool := e.pools[name]; pool != nil {
 		return pool, nil
 	}
-	config, err := e.Plan.TLS.Config()
-	if err != nil {
-		return nil, err
-	}
-	pool, err := client.Dial(ctx, endpoints, e.Plan.Connections, config)
+	pool, err := e.dial(ctx, endpoints, e.Plan.Connections)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +61,18 @@ func (e *Env) Pool(ctx context.Context, r plan.Resource) (*client.Pool, error) {
 	}
 	e.pools[name] = pool
 	return pool, nil
+}
+
+// dial opens that many connections, or over clientv3 one to each endpoint.
+func (e *Env) dial(ctx context.Context, endpoints []string, connections int) (*client.Pool, error) {
+	config, err := e.Plan.TLS.Config()
+	if err != nil {
+		return nil, err
+	}
+	if e.Plan.ClientV3 {
+		return client.DialStock(endpoints, config)
+	}
+	return client.Dial(ctx, endpoints, connections, config)
 }
 
 // kind returns a kind of object as the plan wants it.

@@ -32,6 +32,10 @@ func testEnv(t *testing.T, calls plan.Calls) (*store, *Env) {
 
 func playCalls(t *testing.T, calls plan.Calls, a Actor, q quirk) record.Sample {
 	s, env := testEnv(t, calls)
+	return playIn(t, s, env, a, q)
+}
+
+func playIn(t *testing.T, s *store, env *Env, a Actor, q quirk) record.Sample {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	if err := a.Prepare(ctx, env); err != nil {
@@ -106,7 +110,7 @@ func TestAWrongStoreIsCaught(t *testing.T) {
 }
 
 func TestAGeneratorThatFallsBehindSaysSo(t *testing.T) {
-	env := &Env{Recorder: new(record.Recorder), Start: time.Now().Add(-time.Minute)}
+	env := &Env{Plan: plan.New(1), Recorder: new(record.Recorder), Start: time.Now().Add(-time.Minute)}
 	env.Pace(t.Context(), Steady(0, 10*time.Second, 1000), env.Recorder.Flow("f"), func(time.Time) { t.Error("sent a request that was long overdue") })
 	if f := env.Recorder.Take().Flows["f"]; f.Offered != 10_000 || f.Unsent != 10_000 || f.Lateness.Percentile(1) < 50*time.Second {
 		t.Errorf("got %+v", f)

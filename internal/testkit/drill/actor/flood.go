@@ -59,6 +59,8 @@ type Flood struct {
 	values   *objects.Maker
 	gets     *record.Flow
 	leases   *ttlLeases
+	seats    *seats // nil unless the plan has them
+	steps    stepTimes
 	prefixes []string  // by namespace
 	shares   []float64 // by namespace, cumulative up to 1
 	watcher  *client.Watch
@@ -93,9 +95,18 @@ func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 		if f.leases, err = newTTLLeases(ctx, f.pool, f.TTL); err != nil {
 			return err
 		}
+		if env.Plan.Staggered { // so that the writers do not all need a new lease at once
+			f.leases.uses.Store(int64(writesPerLease * f.Writer / max(1, f.Writers)))
+		}
 		go f.leases.keepFresh(ctx)
 	}
-	if f.MaxInFlight = max(f.MaxInFlight, int(f.PeakRate/3), 1000); f.Writer > 0 {
+	if env.Plan.Seats > 0 {
+		f.seats = newSeats(env.Plan.Seats, &f.inFlight)
+		if f.Flow == record.Events {
+			f.steps = newStepTimes(env.Recorder)
+		}
+	}
+	if f.MaxInFlight = max(f.MaxInFlight, int(f.PeakRate/3), 1000, env.Plan.Seats); f.Writer > 0 {
 		return nil
 	}
 	return f.watch(ctx)
@@ -113,13 +124,16 @@ func (f *Flood) Written() int64 { return f.stored.Load() + f.updated.Load() }
 // Run implements Actor.
 func (f *Flood) Run(ctx context.Context) {
 	senders := make([]func(), max(1, int(math.Ceil(f.PeakRate/senderRate))))
+	if f.seats != nil {
+		senders = senders[:1] // there is one queue
+	}
 	share := f.Schedule
 	share.Rate = func(at time.Duration) float64 { return f.Schedule.Rate(at) / float64(len(senders)) }
 	for i := range senders {
 		senders[i] = func() {
 			random, buffer := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(f.Writer<<16+i))), make([]byte, 0, 256)
 			owed := 0 // patches that found no free key and became creates, for which later creates make up
-			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
+			f.pace(ctx, share, func(due time.Time) {
 				key, found := floodKey{}, false
 				update := random.Float64() < f.UpdateShare || f.Keys > 0 && f.stored.Load() >= f.Keys
 				if update && f.Patches {
@@ -139,6 +153,18 @@ func (f *Flood) Run(ctx context.Context) {
 		}
 	}
 	Together(senders...)
+}
+
+// pace calls send for each write as it falls due or, if there are seats, as it gets one.
+func (f *Flood) pace(ctx context.Context, s Schedule, send func(due time.Time)) {
+	if f.seats == nil {
+		f.env.Pace(ctx, s, f.flow, send)
+		return
+	}
+	f.seats.pace(ctx, f.env, s, f.flow, func(due time.Time) {
+		f.steps.end(record.SeatStep, due)
+		send(due)
+	})
 }
 
 // begin creates a key or, if it has a revision, updates it, unless too many writes
@@ -161,17 +187,31 @@ func (f *Flood) begin(ctx context.Context, buffer []byte, key floodKey, due time
 	}
 }
 
+// write finds a TTL lease for a write, and sends it.
 func (f *Flood) write(ctx context.Context, buffer []byte, before floodKey, due time.Time, turn int) {
-	w := client.Write{Values: f.values, Stamp: f.stamp(before.namespace, due), Turn: turn, Expected: before.revision, Read: before.revision != 0}
+	switch {
+	case f.leases == nil:
+		f.send(ctx, buffer, before, 0, due, turn)
+	case f.env.Plan.WaitForGrants:
+		asked := f.steps.begin()
+		f.leases.await(ctx, func(lease int64) {
+			f.steps.end(record.GrantStep, asked)
+			f.send(ctx, nil, before, lease, due, turn) // the buffer may be in other use by now
+		})
+	default:
+		f.send(ctx, buffer, before, f.leases.next(ctx), due, turn)
+	}
+}
+
+func (f *Flood) send(ctx context.Context, buffer []byte, before floodKey, lease int64, due time.Time, turn int) {
+	w := client.Write{Values: f.values, Lease: lease, Stamp: f.stamp(before.namespace, due), Turn: turn, Expected: before.revision, Read: before.revision != 0}
 	key := before.numbered(w.Stamp.Sequence)
 	w.Stamp.Tag |= uint32(f.Writer) << writerShift
 	w.Stamp.Object = uint64(f.Writer)<<56 + key.number + 1
 	w.Key = f.appendName(buffer[:0], key)
-	if f.leases != nil {
-		w.Lease = f.leases.next(ctx)
-	}
-	sequence, lease := w.Stamp.Sequence, w.Lease
+	sequence, sent := w.Stamp.Sequence, f.steps.begin()
 	f.pool.Write(&w, plan.WriteTimeout+f.env.slack, func(a client.Answer) {
+		f.steps.end(record.WriteStep, sent)
 		f.answered(sequence, a)
 		if a.Outcome == record.Stored && !a.Succeeded {
 			if key.revision == 0 || a.Found != nil || !f.mayHaveGone(key) {
@@ -206,6 +246,9 @@ func (f *Flood) finish(ctx context.Context, key floodKey, a client.Answer, due t
 		f.recent.put(key)
 	}
 	f.inFlight.Add(-1)
+	if f.seats != nil {
+		f.seats.vacated()
+	}
 }
 
 func (f *Flood) appendName(b []byte, key floodKey) []byte {
@@ -214,7 +257,8 @@ func (f *Flood) appendName(b []byte, key floodKey) []byte {
 
 // appendOwnPrefix appends what selects this writer's keys in a namespace.
 func (f *Flood) appendOwnPrefix(b []byte, namespace int) []byte {
-	return append(append(b, f.prefixes[namespace]...), 'w'+byte(f.Writer), 'e', 'b', '-')
+	const letters = 26 // the first writer's pods are named web, and the next ones' xeb, yeb and so on
+	return append(append(b, f.prefixes[namespace]...), 'a'+byte(('w'-'a'+f.Writer)%letters), 'e'+byte(f.Writer/letters), 'b', '-')
 }
 
 // appendEventName appends <pod>.<hex>, with a pod that is as good as random.

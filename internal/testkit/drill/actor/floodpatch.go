@@ -21,8 +21,10 @@ func (f *Flood) patch(ctx context.Context, key floodKey, due time.Time, turn int
 	name := keyNames.Get().(*[]byte)
 	*name = f.appendName((*name)[:0], key)
 	f.gets.Offer(1, 0)
+	sent := f.steps.begin()
 	f.pool.Get(*name, turn, plan.WriteTimeout+f.env.slack, func(a client.Answer, found etcdwire.KeyValue) {
 		defer keyNames.Put(name)
+		f.steps.end(record.GetStep, sent)
 		f.gets.Finish(due, a.Outcome, a.Why)
 		switch {
 		case a.Outcome == record.Refused:

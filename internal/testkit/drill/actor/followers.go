@@ -59,6 +59,8 @@ type Followers struct {
 	StallUntil time.Duration
 	Busy       bool // as for client.Watch
 	Connection Connection
+	// ReadRate is the consistent reads that they serve in a second between them, as an apiserver does from its cache.
+	ReadRate float64
 
 	env       *Env
 	followers []*follower
@@ -104,7 +106,7 @@ func (a *Followers) Prepare(ctx context.Context, env *Env) error {
 		case Idle:
 			f.watch.Pool, err = client.DialOnce(ctx, endpoints[first], config)
 		case Lasting:
-			f.watch.Pool, err = client.Dial(ctx, slices.Concat(endpoints[first:], endpoints[:first]), 1, config)
+			f.watch.Pool, err = env.dial(ctx, slices.Concat(endpoints[first:], endpoints[:first]), 1)
 		case Shared:
 		}
 		a.followers[i] = f
@@ -123,6 +125,9 @@ func (a *Followers) Run(ctx context.Context) {
 		a.followers[i].begin(watching)
 		return nil
 	})
+	if a.ReadRate > 0 {
+		a.serveReads(ctx)
+	}
 	a.env.SleepUntil(ctx, a.To)
 	now, err := a.followers[0].count(ctx)
 	if err != nil {

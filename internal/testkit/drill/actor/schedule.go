@@ -3,6 +3,7 @@ package actor
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"example.com/keyspace.git/internal/testkit/drill/record"
@@ -67,6 +68,9 @@ func (s Schedule) Run(ctx context.Context, start time.Time, batch func(requests 
 // Pace runs a schedule and returns at its end. It counts each request as offered; send
 // must see that it is finished. One that the generator is too late for is finished as unsent.
 func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func(due time.Time)) {
+	if e.Plan.Staggered {
+		s.From += time.Duration(rand.Float64() * float64(time.Second) / max(1, s.Rate(s.From)))
+	}
 	var inTime bool
 	s.Run(ctx, e.Start, func(requests int64, late time.Duration) {
 		flow.Offer(requests, late)

@@ -29,9 +29,9 @@ const (
 	revokesAtOnce = 4
 )
 
-// ttlLeases hands out the TTL leases that keys are written with. Unlike an
-// apiserver it goes on with the old lease while a grant is under way, since
-// waiting would let the store slow the load down.
+// ttlLeases hands out the TTL leases that keys are written with. A flood takes them with
+// next, which goes on with the old lease while a grant is under way, so that the store
+// cannot slow the load down. Or it takes them with await, which waits as an apiserver does.
 type ttlLeases struct {
 	pool  *client.Pool
 	ttl   time.Duration
@@ -41,8 +41,9 @@ type ttlLeases struct {
 	uses     atomic.Int64
 	granting chan struct{} // holds a token for each grant under way
 
-	mu    sync.Mutex
-	asked map[int64]time.Time // when each lease was requested, so it may not expire before that plus the TTL
+	mu      sync.Mutex
+	asked   map[int64]time.Time // when each lease was requested, so it may not expire before that plus the TTL
+	waiting []func(lease int64) // those who await a grant, which is under way while there are any
 }
 
 func newTTLLeases(ctx context.Context, pool *client.Pool, ttl time.Duration) (*ttlLeases, error) {
@@ -88,6 +89,37 @@ func (l *ttlLeases) next(ctx context.Context) int64 {
 		l.renew(ctx)
 	}
 	return l.current.Load()
+}
+
+// await calls use with the lease for one write: at once, or from another goroutine after a grant.
+func (l *ttlLeases) await(ctx context.Context, use func(lease int64)) {
+	l.mu.Lock()
+	if len(l.waiting) == 0 && l.uses.Add(1) <= writesPerLease {
+		l.mu.Unlock()
+		use(l.current.Load())
+		return
+	}
+	l.waiting = append(l.waiting, use)
+	if len(l.waiting) == 1 {
+		go l.grantForWaiting(ctx)
+	}
+	l.mu.Unlock()
+}
+
+// grantForWaiting grants leases until no write waits. If a grant fails, they go on with the old lease.
+func (l *ttlLeases) grantForWaiting(ctx context.Context) {
+	for more := true; more; {
+		_ = l.grant(ctx)
+		l.mu.Lock()
+		n := min(len(l.waiting), writesPerLease)
+		served := l.waiting[:n]
+		l.waiting, more = l.waiting[n:], n < len(l.waiting)
+		l.uses.Store(int64(n))
+		l.mu.Unlock()
+		for _, use := range served {
+			use(l.current.Load())
+		}
+	}
 }
 
 // mayHaveExpired reports whether a lease's TTL can have run out by then.

@@ -15,6 +15,10 @@ import (
 // What it found is zero if the key is missing, and is valid only during that call. The key must
 // not change until then. The turn is as for a Write. The answer has no Found, and has not Succeeded.
 func (p *Pool) Get(key []byte, turn int, timeout time.Duration, done func(a Answer, found etcdwire.KeyValue)) {
+	p.get(key, turn, timeout, done)
+}
+
+func (p *ownConns) get(key []byte, turn int, timeout time.Duration, done func(Answer, etcdwire.KeyValue)) {
 	const keyField, limitField = 1, 3
 	body := bodies.Get().(*[]byte)
 	*body = etcdwire.AppendInt(etcdwire.AppendBytes((*body)[:0], keyField, key), limitField, 1)
@@ -31,15 +35,20 @@ func (p *Pool) Get(key []byte, turn int, timeout time.Duration, done func(a Answ
 func readGet(key, reply []byte, st *status.Status) (a Answer, found etcdwire.KeyValue) {
 	const kvsField, countField = 2, 4
 	if st != nil {
-		return Answer{Outcome: OutcomeOf(st), Why: st.Message()}, found
+		return failure(st), found
 	}
 	a.Revision = headerRevision(reply)
 	count, ok := etcdwire.Int(reply, countField)
 	if kv := etcdwire.Bytes(reply, kvsField); kv == nil {
 		ok = ok && count == 0
 	} else {
-		ok = ok && count == 1 && found.Parse(kv) == nil && bytes.Equal(found.Key, key) && found.Mod > 0 && found.Mod <= a.Revision
+		ok = ok && count == 1 && found.Parse(kv) == nil && answersGet(found, key, a.Revision)
 	}
 	a.Malformed = !ok || a.Revision <= 0
 	return a, found
+}
+
+// answersGet reports whether a key-value can be what a get of the key found at a revision.
+func answersGet(found etcdwire.KeyValue, key []byte, revision int64) bool {
+	return bytes.Equal(found.Key, key) && found.Mod > 0 && found.Mod <= revision
 }

@@ -19,7 +19,6 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/pause"
-	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 // Before it resumes a watch, clientv3 waits 1.25 ms, and then a quarter longer each time, up to a limit.
@@ -60,9 +59,9 @@ type Watch struct {
 	// Handle takes each event in turn. It never runs beside List.
 	Handle func(*Change)
 
-	reached atomic.Int64                     // every change up to this revision is handled or listed
-	asked   atomic.Int64                     // when progress was last requested, in Unix nanoseconds
-	stream  atomic.Pointer[rpc.ClientStream] // the latest
+	reached atomic.Int64           // every change up to this revision is handled or listed
+	asked   atomic.Int64           // when progress was last requested, in Unix nanoseconds
+	stream  atomic.Pointer[stream] // the latest
 
 	mu      sync.Mutex
 	waiting []waiter
@@ -108,7 +107,7 @@ func (w *Watch) Await(revision int64, limit time.Duration) bool {
 			return w.Reached() >= revision
 		}
 		if now, last := time.Now().UnixNano(), w.asked.Load(); now-last >= int64(progressPeriod) && w.asked.CompareAndSwap(last, now) {
-			_ = w.stream.Load().Send(etcdwire.AppendLength(nil, progressField, 0)) // a broken stream is opened again
+			_ = (*w.stream.Load()).Send(etcdwire.AppendLength(nil, progressField, 0)) // a broken stream is opened again
 		}
 	}
 }
@@ -155,7 +154,7 @@ func (w *Watch) list(ctx context.Context) error {
 	return nil
 }
 
-func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
+func (w *Watch) open(ctx context.Context) (stream, error) {
 	request, err := proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
 		Key: []byte(w.Prefix), RangeEnd: PrefixEnd(w.Prefix), StartRevision: w.Reached() + 1, PrevKv: !w.NoPrev, ProgressNotify: true,
 	}}})
@@ -176,11 +175,11 @@ func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 		stream.Close()
 		return nil, err
 	}
-	w.stream.Store(stream)
+	w.stream.Store(&stream)
 	return stream, nil
 }
 
-func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
+func (w *Watch) run(ctx context.Context, stream stream) {
 	for {
 		err := w.receiveAll(stream)
 		stream.Close()
@@ -189,7 +188,7 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 			w.Recorder.Count(record.WatchBreaks, 1)
 		}
 		for wait := firstResumePause; err != nil; wait = min(wait+wait/4, longestResumePause) {
-			if w.Pool.conn() == nil {
+			if !w.Pool.connected() {
 				wait = longestResumePause // clientv3 would be waiting for a connection
 			}
 			if errors.Is(err, errCompacted) && w.list(ctx) == nil {
@@ -206,7 +205,7 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 }
 
 // receiveAll handles responses until one fails or the stream ends.
-func (w *Watch) receiveAll(stream *rpc.ClientStream) (err error) {
+func (w *Watch) receiveAll(stream stream) (err error) {
 	if !w.Prompt {
 		for err == nil {
 			err = w.receive(stream)
@@ -231,7 +230,7 @@ func (w *Watch) receiveAll(stream *rpc.ClientStream) (err error) {
 	return err
 }
 
-func (w *Watch) receive(stream *rpc.ClientStream) error {
+func (w *Watch) receive(stream stream) error {
 	message, err := stream.Recv()
 	if err != nil {
 		return err
@@ -240,7 +239,7 @@ func (w *Watch) receive(stream *rpc.ClientStream) error {
 }
 
 // take handles one response. Events are read in place, and only the rest goes through the generated code.
-func (w *Watch) take(stream *rpc.ClientStream, message []byte) error {
+func (w *Watch) take(stream stream, message []byte) error {
 	defer w.wake()
 	if w.Busy {
 		defer stream.Reuse(message)

@@ -46,7 +46,9 @@ type Answer struct {
 var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write sends w and calls done exactly once, maybe before it returns. w.Key may be reused on return.
-func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
+func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) { p.write(w, timeout, done) }
+
+func (p *ownConns) write(w *Write, timeout time.Duration, done func(Answer)) {
 	body := bodies.Get().(*[]byte)
 	*body = w.AppendTxn((*body)[:0])
 	read, conn := w.Read, p.connFor(w.Turn)
@@ -72,7 +74,7 @@ func (w *Write) AppendTxn(b []byte) []byte {
 func ReadAnswer(reply []byte, st *status.Status, read bool) Answer {
 	const succeededField = 2
 	if st != nil {
-		return Answer{Outcome: OutcomeOf(st), Why: st.Message()}
+		return failure(st)
 	}
 	revision := headerRevision(reply)
 	succeeded, ok := etcdwire.Int(reply, succeededField)
@@ -88,6 +90,8 @@ func ReadAnswer(reply []byte, st *status.Status, read bool) Answer {
 	}
 	return a
 }
+
+func failure(st *status.Status) Answer { return Answer{Outcome: OutcomeOf(st), Why: st.Message()} }
 
 // OutcomeOf says how a call that has ended is counted.
 func OutcomeOf(st *status.Status) record.Outcome {

@@ -76,6 +76,14 @@ type Plan struct {
 	Clients int   `json:"clients,omitempty"`
 	Client  int   `json:"-"`
 	Calls   Calls `json:"calls"`
+	// ClientV3 sends everything over etcd's stock client, of which each process has one for each resource.
+	ClientV3 bool `json:"clientv3,omitempty"`
+	// Seats, unless it is 0, is how many of a flood's writes each process has in flight. Others wait in a queue.
+	Seats int `json:"seats,omitempty"`
+	// WaitForGrants holds a flood's writes back while its next TTL lease is being granted.
+	WaitForGrants bool `json:"wait_for_grants,omitempty"`
+	// Staggered begins each schedule at a random point of its first interval, so that processes with the same load do not all send at once.
+	Staggered bool `json:"staggered,omitempty"`
 	// Encrypted makes values as an apiserver that encrypts them does, so that they do not compress.
 	Encrypted bool `json:"encrypted,omitempty"`
 	// RestartApiservers, unless it is 0, is how long after the start every apiserver lists and watches anew.
@@ -137,6 +145,7 @@ type Load struct {
 	EventRate    float64 `json:"event_rate"`
 	QuietRate    float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
 	PodRate      float64 `json:"pod_rate"`
+	ReadRate     float64 `json:"read_rate,omitempty"` // consistent reads of the apiservers' caches of pods
 }
 
 func scaled(fraction float64) Load {
@@ -160,6 +169,7 @@ func (l Load) Plus(other Load) Load {
 	l.EventRate += other.EventRate
 	l.QuietRate += other.QuietRate
 	l.PodRate += other.PodRate
+	l.ReadRate += other.ReadRate
 	return l
 }
 
@@ -195,6 +205,9 @@ func (p *Plan) Validate() error {
 		{"the surge's events per second", p.Surge * p.EventRate, 0, 10_000_000},
 		{"apiservers", float64(p.Apiservers), 0, 1000},
 		{"pod writes per second", p.PodRate, 0, 1_000_000},
+		{"consistent reads per second", p.ReadRate, 0, 100_000},
+		{"apiservers that write", float64(p.Clients), 0, 256},
+		{"seats", float64(p.Seats), 0, 1_000_000},
 		{"connections", float64(p.Connections), 1, 10_000},
 		{"seconds that events live", p.FloodTTL.Seconds(), 5, 24 * 3600},
 		{"seconds of flood", p.Flood.Seconds(), 1, 6 * 3600},

@@ -25,7 +25,20 @@ const (
 	RoundTrips = "probe round trips"
 	Syncs      = "probe syncs"   // a round trip with a write and a sync at the far end
 	Resumes    = "watch resumes" // from the break to the new watch's creation
+
+	Swaps           = "gets and swaps"      // by apiservers that are well
+	SickSwaps       = "sick gets and swaps" // by one whose machine is not
+	ConsistentReads = "consistent reads"    // from asking for the store's revision until a watch has reached it
+
+	// The steps of a flood's write, each timed by itself, if the plan has Seats.
+	SeatStep  = "step: seat"
+	GetStep   = "step: get"
+	GrantStep = "step: grant" // the wait for a TTL lease, which for most writes is none
+	WriteStep = "step: write"
 )
+
+// Steps lists the flows of the steps, in their order.
+func Steps() []string { return []string{SeatStep, GetStep, GrantStep, WriteStep} }
 
 // Cache names the flow of the apiservers' watches of a resource.
 func Cache(resource string) string { return "apiservers' " + resource }
@@ -41,6 +54,7 @@ const (
 	PodsVanished   = "pods seen deleted by another"
 	WatchBreaks    = "watch streams broken"
 	Relists        = "relists"
+	PacketsLost    = "packets lost by the rig"
 	Patched        = "events stored by a get and a swap"
 )
 

@@ -60,6 +60,16 @@ func (r *Report) Shortfall() time.Duration {
 	return time.Duration(max(0, float64(len(after))-float64(after.Flow(record.Events).Stored)/rate) * float64(time.Second))
 }
 
+// steps says how long each step of the flood's writes took.
+func (r *Report) steps() string {
+	var steps []string
+	for _, name := range record.Steps() {
+		took := r.Seconds.Flow(name).Write
+		steps = append(steps, fmt.Sprintf("%s %s/%s", strings.TrimPrefix(name, "step: "), Time(took.Percentile(50)), p99(took)))
+	}
+	return strings.Join(steps, ", ")
+}
+
 // Brief is the report in a few lines. Rates are of the flood's seconds, and all else is of the whole run.
 func (r *Report) Brief() string {
 	var b strings.Builder
@@ -76,6 +86,9 @@ func (r *Report) Brief() string {
 		fmt.Fprintf(&b, "  %.0f%% stored by a get and a swap; the get's p50 %s, p99 %s\n",
 			100*float64(r.Counts[record.Patched])/float64(max(1, events.Stored)), Time(gets.Write.Percentile(50)), p99(gets.Write))
 	}
+	if r.Seconds.Flow(record.SeatStep).Offered > 0 {
+		fmt.Fprintf(&b, "  p50/p99 of each step: %s\n", r.steps())
+	}
 	if r.EventCPU > 0 {
 		fmt.Fprintf(&b, "  %s\n", r.eventCost())
 	}
@@ -89,9 +102,9 @@ func (r *Report) Brief() string {
 	if quiet.Offered > 0 {
 		fmt.Fprintf(&b, "quiet: %s stored, p99 %s\n", percent(quiet.Success()), p99(quiet.Write))
 	}
-	for _, name := range []string{record.Offender, record.Bystander} {
+	for _, name := range []string{record.Offender, record.Bystander, record.Swaps, record.SickSwaps, record.ConsistentReads} {
 		if t := r.Seconds.Flow(name); t.Offered > 0 {
-			fmt.Fprintf(&b, "%s: %d served, %d refused, %d failed; p99 %s\n", name, t.Stored, t.Refused, t.Unknown+t.Unsent, p99(t.Write))
+			fmt.Fprintf(&b, "%s: %d served, %d refused, %d failed; p50 %s, p99 %s\n", name, t.Stored, t.Refused, t.Unknown+t.Unsent, Time(t.Write.Percentile(50)), p99(t.Write))
 		}
 	}
 	if pods := r.Seconds.Flow(record.Pods); pods.Offered > 0 {

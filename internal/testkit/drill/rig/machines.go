@@ -15,6 +15,8 @@ const (
 	probePort, etcdPort = 2300, 2379
 )
 
+var machineNames = []string{"store-1", "store-2", "store-3", "client-1", "client-2", "agents"}
+
 // A machine is a thread with a network namespace and cores of its own. What the thread starts or dials inherits them.
 type machine struct {
 	name, ip string
@@ -70,7 +72,7 @@ func (r *rig) build() error {
 		return err
 	}
 	var all []*machine
-	for i, name := range []string{"store-1", "store-2", "store-3", "client-1", "client-2", "agents"} {
+	for i, name := range machineNames {
 		m := &machine{name: name, ip: fmt.Sprint(subnet, i+1), cores: shares[i], work: make(chan func())}
 		go func() {
 			runtime.LockOSThread()

@@ -26,6 +26,9 @@ func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int,
 	if r.Cut {
 		group.Go(func() error { return r.cutOffLeaseLeader(ctx, start) })
 	}
+	if r.LossPercent > 0 {
+		group.Go(func() error { return r.losePackets(ctx, start, add) })
+	}
 	group.Go(func() error {
 		m := meter{machines: r.machines(), totals: map[string]float64{}}
 		for second := 0; second <= int(r.Plan.Length()/time.Second) && pause.For(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {

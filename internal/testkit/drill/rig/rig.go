@@ -1,5 +1,5 @@
 // Package rig plays a drill on six machines made of one: network namespaces on a bridge,
-// each with cores of its own and a rate limit on both ends of its link. It needs Linux, root, ip and tc.
+// each with cores of its own and a rate limit on both ends of its link. It needs Linux, root, ip and tc, and nft to lose packets.
 //
 // Enclose runs the program again as the first process of new process, mount and network
 // namespaces, and that one calls Run. When it ends, however that comes about, the
@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -49,6 +50,9 @@ type Options struct {
 	DiskMiB                 int  // unless it is 0, each store has a disk of this size, in memory
 	Cut                     bool // during the flood, the agents cannot reach the lease leader's machine
 	Routers                 int  // of each lane on each client
+	// During the flood, LossPercent of the packets that arrive at the machines in LossAt are lost. If it names none, that is at all.
+	LossPercent float64
+	LossAt      []string
 
 	Executable    string   // this program
 	Keyspace      string   // the store's program, unless it is Etcd
@@ -76,6 +80,10 @@ func (o *Options) Validate() error {
 		return errors.New("a link must have from 1 to 100,000 Mbit/s, and a queue of 1 ms to 1 s")
 	case min(o.StoreCores, o.ClientCores, o.DiskMiB) < 0:
 		return errors.New("cores and disks cannot be negative")
+	case !(o.LossPercent >= 0 && o.LossPercent <= 100):
+		return errors.New("the loss must be from 0 to 100 percent")
+	case slices.ContainsFunc(o.LossAt, func(name string) bool { return !slices.Contains(machineNames, name) }):
+		return fmt.Errorf("the machines that lose packets must be among %s, not %q", strings.Join(machineNames, ", "), o.LossAt)
 	case o.Routers < 1:
 		return errors.New("there must be at least one router")
 	case o.Etcd != "" && (s.Script != nil || o.Cut || o.Profile || len(o.ShardSettings) > 0):

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/drill/plan"
 )
 
 func TestCoresAreDividedInTheRigsProportions(t *testing.T) {
@@ -56,6 +57,29 @@ func TestAnOlderBuildsStatusCanBeReady(t *testing.T) {
 		text := `{"routers": [{"up": true}], "shards": [{"healthy": true, "replicas": [{"role": "leader"}, {"role": "` + role + `"}]}]}`
 		if err := json.Unmarshal([]byte(text), &status); err != nil || ready(status) != want {
 			t.Errorf("%s: ready = %t, %v", text, ready(status), err)
+		}
+	}
+}
+
+func TestAMachinesRoutersAreDealtAmongItsClients(t *testing.T) {
+	for _, c := range []struct {
+		clients int
+		routers []string
+		want    string
+	}{
+		{0, []string{"a", "b"}, "[[a b] [a b]]"},
+		{2, []string{"a", "b"}, "[[a b] [a b]]"},
+		{4, []string{"a", "b"}, "[[a] [a] [b] [b]]"},
+		{3, []string{"a", "b", "c"}, "[[a c] [a b c] [b]]"},
+		{6, []string{"a", "b"}, "[[a] [a] [b] [b] [a] [a]]"},
+	} {
+		r := &rig{Options: Options{Plan: &plan.Plan{Clients: c.clients}}, clients: make([]*machine, 2)}
+		var shares [][]string
+		for client := range max(2, c.clients) {
+			shares = append(shares, r.shareOfRouters(c.routers, client))
+		}
+		if fmt.Sprint(shares) != c.want {
+			t.Errorf("%+v: got %v", c, shares)
 		}
 	}
 }

@@ -185,8 +185,21 @@ func (r *rig) Endpoints(number int) map[plan.Resource][]string {
 			}
 		}
 		if endpoints[resource] = all; r.Layout == Own && own != nil {
-			endpoints[resource] = own
+			endpoints[resource] = r.shareOfRouters(own, number)
 		}
 	}
 	return endpoints
+}
+
+// shareOfRouters deals a machine's routers among the clients that run there. If there are too few, clients share them.
+func (r *rig) shareOfRouters(routers []string, client int) (share []string) {
+	if client < 0 {
+		return routers
+	}
+	machines := len(r.clients)
+	neighbours := max(1, (r.Plan.Clients+machines-1-client%machines)/machines)
+	for i := client / machines % len(routers); i < len(routers); i += neighbours {
+		share = append(share, routers[i])
+	}
+	return share
 }

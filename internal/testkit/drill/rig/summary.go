@@ -19,6 +19,9 @@ func (r *rig) summary(result *report.Report, began time.Time) string {
 	fmt.Fprintf(&b, "%s on %s, calls %s, TLS %t, layout %s, %.0f Mbit/s, seed %d, %s of flood (ready in %.0fs, %.0fs in all)\n%s",
 		r.Plan.Scenario, cmp.Or(r.Etcd, r.Keyspace), r.Plan.Calls, !r.Plaintext, r.Layout, r.linkMbit(), r.Plan.Seed, r.Plan.Flood,
 		result.Start.Sub(began).Seconds(), time.Since(began).Seconds(), result.Brief())
+	if r.LossPercent > 0 {
+		fmt.Fprintf(&b, "lost %g%% of the packets to %s: %d\n", r.LossPercent, cmp.Or(strings.Join(r.LossAt, " and "), "every machine"), result.Counts[record.PacketsLost])
+	}
 	fmt.Fprintln(&b, "machine: MB/s out/in, GB, cores busy (* leads at the end)")
 	for _, m := range r.machines() {
 		fmt.Fprintln(&b, r.usage(m, result.Flood()))

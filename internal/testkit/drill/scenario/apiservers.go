@@ -28,6 +28,12 @@ func apiserverParts(p *plan.Plan) (parts []Part) {
 				Flow: record.Cache(string(r)), Resource: r, Count: (p.Apiservers + machines - 1 - client) / machines,
 				Prefix: func(int) string { return p.CachedPrefix(r) }, To: p.Length(), Busy: true, Connection: actor.Lasting,
 			}
+			if p.ClientV3 && watches.Count == 1 {
+				watches.Connection = actor.Shared // with its own writes of that resource
+			}
+			if r == plan.Pods {
+				watches.ReadRate = p.ReadRate * float64(watches.Count) / float64(p.Apiservers)
+			}
 			if at := p.RestartApiservers; at > 0 {
 				restarted := watches
 				watches.To, restarted.From, restarted.List, restarted.Flow = at, at, true, record.Restarted

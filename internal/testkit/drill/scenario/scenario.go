@@ -34,8 +34,26 @@ type Scenario struct {
 	Script func(context.Context, *Stage) error
 	// OnRig says that the script only signals processes, and so works on the rig too.
 	OnRig bool
+	// Rig, if there is one, is what the scenario needs of the rig. It can be played nowhere else.
+	Rig *RigSetup
+	// ProcessPerApiserver makes each apiserver a client, and all that it does one process.
+	ProcessPerApiserver bool
 	// Judge adds checks to those of the promises and the lease gate.
 	Judge func(*report.Report)
+}
+
+// A RigSetup is the rig's options that a scenario chooses, unless the user does.
+type RigSetup struct {
+	Routers     int     // of each lane on each client machine
+	LossPercent float64 // of the packets that arrive at the machines in LossAt
+	LossAt      []string
+}
+
+// Fit sets what follows from the plan's other fields, once the user's flags have changed them.
+func (s Scenario) Fit(p *plan.Plan) {
+	if s.ProcessPerApiserver {
+		p.Clients = max(1, p.Apiservers)
+	}
 }
 
 // A Part is the actors of one process, which share its heap, run queue and connections.
@@ -64,6 +82,9 @@ func (p Part) Threads(of *plan.Plan) int {
 	if of.Calls == plan.WritesOnly {
 		return most
 	}
+	if of.ClientV3 {
+		return most / 2 // each call takes three goroutines' turns
+	}
 	var needed float64
 	for _, a := range p.Actors {
 		switch a := a.(type) {
@@ -85,6 +106,9 @@ func All() []Scenario {
 		longRollout(),
 		wholeRollout(),
 		eventsAndLeases(),
+		stockRollout(),
+		lossyRouters(),
+		sickApiserver(),
 		podJob(),
 		apiserversRestarted(),
 		largestCluster(),
@@ -111,6 +135,9 @@ func Named(name string) (Scenario, error) {
 		}
 		own := s.Parts
 		s.Parts = func(p *plan.Plan) []Part { return append(own(p), apiserverParts(p)...) }
+		if s.ProcessPerApiserver {
+			s.Parts = func(p *plan.Plan) []Part { return joinByClient(append(own(p), apiserverParts(p)...)) }
+		}
 		if s.Judge == nil {
 			s.Judge = func(*report.Report) {}
 		}
