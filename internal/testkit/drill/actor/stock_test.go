@@ -51,6 +51,9 @@ func TestAnHonestStoreIsNeverBlamedOverClientV3(t *testing.T) {
 func TestAWrongStoreIsCaughtOverClientV3(t *testing.T) {
 	for _, q := range []quirk{appliesRefused, losesWrite, wrongRevision, dropsEvent, repeatsEvent, corruptsEvent, staleGet, missesKey, staleValue, staleHeader} {
 		for flow := range testActors() {
+			if flow == record.Pods && (q == staleGet || q == staleValue) {
+				continue // only a flood with one seat is sure to get a key that it has updated
+			}
 			t.Run(fmt.Sprint(flow, "/", q), func(t *testing.T) {
 				t.Parallel()
 				counts := playStock(t, flow, q).Counts
