@@ -12,7 +12,7 @@ import (
 // A replica first gets vouchAfter looks to be proven by its peers, which needs nobody's word.
 const (
 	vouchLook  = time.Second
-	vouchAfter = 5
+	vouchAfter = 3
 )
 
 // keepVouching does what `keyspace vouch` would, for the machine's own replicas, while the cluster file says that
