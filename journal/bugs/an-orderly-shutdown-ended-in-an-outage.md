@@ -28,7 +28,7 @@ Every other refusal stands: a log that is known to be behind, an empty one, a la
 
 **Consent.** `vouch` now changes nothing without `--accept-data-loss`. It names the replicas that would vote, and exits 1. `status` prints the whole command, with the flags by which it found the cluster, and the alert has the same one.
 
-**Measured** with the setting, on machines in network namespaces under 900 writers, one run each, on busy cores. The figure is the longest that any of three shards was down, and includes the time that machines were off.
+**Measured** with the setting, on machines in network namespaces under 900 writers, one run each, on busy cores, while the supervisor still waited for 5 s. The figure is the longest that any of three shards was down, and includes the time that machines were off.
 
 | Case | Off for | Before | After |
 |---|--:|--:|--:|
@@ -43,3 +43,7 @@ Every other refusal stands: a log that is known to be behind, an empty one, a la
 
 **Tests.** `TestAMajorityReturnsFromAnOrderlyShutdown` stops three and five simulated machines at three paces, and checks that the sealed copy does not open afterwards.
 `TestMachinesReturnWithoutTheLastToStop` does it to real machines under a recorded load: once with the command that `status` prints, and twice with the setting.
+
+That test failed once in its first 20 runs: the striped event shard committed, but no new write was answered within 15 s. I suspected the clients' backoff, and then a supervisor whose count of looks starts again after a slow answer. The logs of slow runs showed neither.
+Every group had a leader within a second or two of the vouching, and the router then worked off a queue of 7 s, at 83 writes a second. Two to four clusters shared four cores with builds, at a load average near 300, and a bulk shard runs at a low priority.
+The supervisor now waits for 3 s and not 5, for slack. Of the next 20 runs, under the same load, two failed, each at a moment when every other cluster on those cores stalled too. Most returns took 4.5 to 7 s. The limit stays at 15 s, so the test needs cores of its own.
