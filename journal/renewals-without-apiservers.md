@@ -57,6 +57,13 @@ An apiserver that answers nobody applies its settings to nobody, so its silence 
 It clears nothing, and is not ready, so nodes go to the gateways that still run. It could read findings that others had left in the store. But then any client of the store could forge them,
 and they could be of any age, since nothing would show how long the apiservers have been away. The case needs all gateways to restart during the outage.
 
+## A gateway that alone has lost the apiservers
+
+Our first version kept it ready, since it could renew. That made a trap: its nodes looked well and got no pods, and a load balancer went on sending it more.
+It cannot tell that case from an outage by asking. But the gateways write Leases of their own through the apiservers, and the store shows those.
+If others have been written with no break for 15 s, while this gateway had no ready apiserver and failed to tell its own load, it fails `/readyz` and sends an eighth of its callers away in each round. It goes on renewing meanwhile.
+A gateway that does write its Lease is never isolated, and one lucky write at overloaded apiservers is not enough, so an outage cannot drive all nodes to one gateway.
+
 ## Tokens
 
 Nothing in the store shows a token's end. We chose a bounded risk: a token that ends while no apiserver answers can still renew its own Lease and write Events, for up to 10 minutes, and never past the `exp` that it states.

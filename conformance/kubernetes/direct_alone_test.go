@@ -112,6 +112,28 @@ func TestRenewalsNeedNoAPIServer(t *testing.T) {
 	})
 }
 
+func TestNodesLeaveAGatewayThatAloneHasNoAPIServer(t *testing.T) {
+	d := startDirectTest(t)
+	other := d.gateway
+	d.gateway = d.plane.startGateway(d.plane.apiservers[1])
+	n := d.loneNode(t, "lone", rest.Config{TLSClientConfig: d.plane.issue("system:node:lone", "system:nodes")})
+	renewsDirectly := func() bool { return d.way(t, "lease", func() error { return n.renew(t.Context()) }) == "direct" }
+	eventually(t, patience, "a direct renewal", renewsDirectly)
+	must(t, d.plane.processes[1].Signal(syscall.SIGSTOP))
+	sentAway := regexp.MustCompile(`sent_away_total [1-9]`)
+	eventually(t, patience, "it to be unready, and to send the node away", func() bool {
+		if !renewsDirectly() {
+			t.Fatal("a renewal was not direct")
+		}
+		return !d.gateway.ready() && sentAway.MatchString(page(d.gateway.metricsURL))
+	})
+	if !other.ready() {
+		t.Error("the gateway that has an apiserver is not ready")
+	}
+	must(t, d.plane.processes[0].Signal(syscall.SIGSTOP))
+	eventually(t, patience, "it to be ready, since no gateway is better off", d.gateway.ready)
+}
+
 func (g gateway) ready() bool {
 	return page(g.metricsURL[:len(g.metricsURL)-len("metrics")]+"readyz") == "ok\n"
 }

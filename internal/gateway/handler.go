@@ -57,6 +57,7 @@ type handler struct {
 	metrics                    *metrics
 	leaving                    atomic.Bool
 	crowded                    atomic.Bool // it is nearly full, and other gateways have room
+	isolated                   atomic.Bool // it has no apiserver, and other gateways have
 }
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
@@ -72,7 +73,7 @@ func (h *handler) failUnready(w http.ResponseWriter) (failed bool) {
 	switch {
 	case h.leaving.Load():
 		http.Error(w, "the gateway is shutting down", http.StatusServiceUnavailable)
-	case !h.apiservers.Ready() && !h.direct.Renews():
+	case !h.apiservers.Ready() && (!h.direct.Renews() || h.isolated.Load()):
 		http.Error(w, "no apiserver is ready for the gateway, whose log says why", http.StatusServiceUnavailable)
 	case h.crowded.Load():
 		// At 404, HAProxy's disable-on-404 sends no new callers, and leaves the present ones connected.

@@ -45,6 +45,7 @@ func (g *Gateway) balanceLoad(ctx context.Context) {
 		if leaving {
 			return
 		}
+		b.leaveIfIsolated(ctx)
 	}
 }
 
@@ -53,6 +54,7 @@ type balancer struct {
 	*Gateway
 	roster     *balance.Roster
 	mover      balance.Mover
+	isolation  isolatedWatch
 	full, deaf bool // as last logged: it is nearly full, and it cannot hear the other gateways
 }
 

@@ -16,6 +16,9 @@ import (
 // RoundTime is how often a gateway tells its Load, and sends callers away.
 const RoundTime = 2 * time.Second
 
+// LeasePrefix begins the name of each gateway's Lease.
+const LeasePrefix = "keyspace-gateway-load-"
+
 const (
 	// leasesPath is in the namespace in which the gateway's role lets it write.
 	leasesPath = "/apis/coordination.k8s.io/v1/namespaces/kube-public/leases"
@@ -38,7 +41,7 @@ type Roster struct {
 
 // NewRoster returns the roster of a gateway that has just started.
 func NewRoster(ask Asker) *Roster {
-	return &Roster{ask: ask, name: "keyspace-gateway-load-" + strings.ToLower(rand.Text()[:10])}
+	return &Roster{ask: ask, name: LeasePrefix + strings.ToLower(rand.Text()[:10])}
 }
 
 // Exchange tells the gateway's load, and returns those of the others that run. joined says that one of them is new.

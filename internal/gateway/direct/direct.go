@@ -85,6 +85,11 @@ func (d *Writer) Narrow(ctx context.Context, caller identity.Caller, namespace, 
 // Renews reports whether nodes can renew their Leases here with no apiserver. A nil Writer renews none.
 func (d *Writer) Renews() bool { return d != nil && d.Clearance.ClearsAsARule(clearance.UpdateLease) }
 
+// LeaseChanges reads the Leases whose names have a prefix. The Writer must write Leases.
+func (d *Writer) LeaseChanges(ctx context.Context, namespace, prefix string, since int64) (store.Changes, error) {
+	return d.unified.Changes(ctx, d.tables[clearance.Leases].key(namespace, prefix), since)
+}
+
 // EventLag is the Lag of the Events' shard.
 func (d *Writer) EventLag() time.Duration {
 	if t := d.tables[clearance.Events]; t != nil {
