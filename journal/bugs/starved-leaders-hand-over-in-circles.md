@@ -20,6 +20,10 @@ An independent tester then cut a router from each new leader, 1.5 s apart. From 
 
 **Left to try.** Count a reign against a replica only if it never served that router. The consensus does not know that yet.
 
+**A second look.** A shard of three replicas and its routers ran on one core beside 5 to 20 busy loops, while eight clients put values of 0.9 MB for a minute. Four runs had only 0 to 2 handovers for routers, so that rig does not show the bug, and could not have judged a fix.
+One run had 25 handovers for "its disk is slower", with 99 of 392 puts failed. A leader that has stalled hands over with no cooldown, so that path may circle too. Other work was loading the machine and its disk, so repeat this on a quiet one.
+An idea that was not built: back off only while the leader and its successor both report late ticks, which a cut on sound machines never causes.
+
 **Test.** `TestEveryCutOfALeaderFromItsRoutersIsShort` fails with the attempt. `TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader` shows the circles as a known bug. It makes the complaints itself, and starves nothing.
 
 **Two of the tests were wrong too.**
