@@ -167,7 +167,14 @@ func TestAMachineThatReturnsAmidARecoveryDoesNotUndoIt(t *testing.T) {
 		tooLate := f.fileOn("b").Default().Spares == nil || f.fileOn("c").Default().Spares == nil // the controller was quicker than the pause
 		return tooLate || admin.DescribeShard(t.Context(), stripes[0]).Committing
 	})
-	time.Sleep(2 * time.Second) // in which that reports
+	returned := f.file().ReplicaOn("default-1", "a")
+	f.waitUntil("the replica on a to lead, whose file has only the new stripes", func() bool {
+		for _, r := range returned.Shard.Replicas {
+			_ = admin.Post(patient(t), r.AdminAddress, "/handover?to="+returned.ID, nil, nil) // only a leader obeys, once that one has caught up
+		}
+		return f.ownStatus(returned).Role == replica.RoleLeader
+	})
+	time.Sleep(2 * time.Second) // in which the stripe reports
 	if edition := f.ownStatus(survivor).Edition; edition != 0 {
 		t.Errorf("the recovered log has taken up edition %d of the stripes", edition)
 	}

@@ -72,17 +72,6 @@ func (c *core) admitRouter(h link.Hello) (*claim, error) {
 	return cl, nil
 }
 
-// wouldTakeUpUnwanted reports whether a stripe's report is of a later edition than the log's, and one that the file does not want.
-// The state would take it as proof that a recovery has lost a switch, and follow it. But that recovery has called the change off, and later writes would be lost.
-func (c *core) wouldTakeUpUnwanted(body []byte) bool {
-	report, err := shardapi.ParseReport(body)
-	if err != nil || report.Edition.Number <= c.store.Load().Stats().Edition.Number {
-		return false
-	}
-	shard := c.Cluster.Latest().Shard(c.self.Shard.Name)
-	return shard == nil || report.Edition != shard.Edition && report.Edition != shard.WantedStripes()[0].Edition
-}
-
 // noteElectorLocked takes the keys that a peer's file gives the shard, when it answers a call for votes.
 func (c *core) noteElectorLocked(claim string) {
 	if keys, err := shardapi.ParseOwnership([]byte(claim)); err == nil && c.leastKeysLocked().Includes(keys) {

@@ -17,6 +17,8 @@ type proposals struct {
 	wake    chan struct{}
 	alarm   *time.Timer // for a batch that is gathering
 	alarmAt time.Duration
+
+	calledOffIn uint64 // the last term in which callOffLocked was due
 }
 
 func newProposals(p *proposer.Proposer) proposals {
@@ -118,6 +120,10 @@ func (c *core) proposeNext() {
 // ownCommandLocked returns what the leader adds to its next entry, if anything.
 func (c *core) ownCommandLocked() shardapi.Command {
 	if !c.role.serving {
+		command, due := c.callOffLocked()
+		if due {
+			return command
+		}
 		// The time puts the new revisions past those of an earlier restore from the same backup.
 		status := c.node.Status()
 		epoch := codec.AppendUint(nil, max(status.Epoch, uint64(time.Now().Unix())))

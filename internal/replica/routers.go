@@ -169,7 +169,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 			}
 		}
 	}
-	if in.comparer.suspended() || op == shardapi.OpReport && in.wouldTakeUpUnwanted(w.Command.Body) {
+	if in.comparer.suspended() || op == shardapi.OpReport && in.isOfCalledOffStripe(w.Command.Body) {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
 	if w.InDoubt {

@@ -27,12 +27,12 @@ Their first report made the recovered log take up their edition, which lacks tha
 | Option | Result |
 |---|---|
 | Force no log until the catalog has dropped the new stripes | Rejected above. Nor would it stop stripes that run on by an old file |
-| A rule in the state against an edition that it has called off | Not built. The log has that only after the controller's step, which is the very gap |
-| The leader admits such a report only if its own file wants that edition | Chosen. It needs no cluster version, and also holds after the new stripes are dropped |
+| The leader admits such a report only if its own file wants that edition | Built, and failed in the test's second run. I had guessed that a machine gets the new file before it can lead. Its replica had copied the log and been handed the lead within 3 s, with the supervisors still paused |
+| The recovered leader puts the calling off in the log before it begins its epoch, and no leader admits a report of an edition that the log has called off | Chosen. It uses the controller's own command, so it needs no cluster version, and it holds after the new stripes are dropped |
 
 The command now waits until the replicas that answer have the file with the calling off, before it forces one.
 By reading, a repeated `recover` had the same hole: it saw a new stripe that had opened, and followed that. Once a change is called off, it now does so only if a log of the shard has the switch.
 
 **Cost.** If an operator's calling off came just too late, and the shard's majority is lost in those seconds, a survivor from before the switch goes on with the old stripes. The command says that the new ones' writes would be lost.
 
-**Test.** `TestAMachineThatReturnsAmidARecoveryDoesNotUndoIt`.
+**Test.** `TestAMachineThatReturnsAmidARecoveryDoesNotUndoIt`, which now hands the lead to the machine that returns.

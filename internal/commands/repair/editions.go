@@ -70,7 +70,7 @@ func callOff(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	return nil
 }
 
-// announceCallOff returns once the shard's replicas that answer have a file in which its change of stripes is called off. They then hear no new stripe.
+// announceCallOff returns once the shard's replicas that answer have a file in which its change of stripes is called off. The one that is forced puts that in its log.
 func announceCallOff(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
 	if err := requestCallOff(ctx, client, shard.Name); err != nil {
 		return err

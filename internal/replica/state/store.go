@@ -48,6 +48,7 @@ type Stats struct {
 	Clock           time.Duration
 	Epoch           uint64
 	Edition         shardapi.Edition    // that it is a stripe of, or orders
+	Planned         shardapi.Edition    // that it is to switch to, or has called off if that has no stripes
 	Owned           *shardapi.Ownership // nil until a leader has recorded which keys the shard owns
 	MoveState       shardapi.MoveState
 	Version         version.Number    // in force
@@ -136,7 +137,7 @@ func (s *Store) statsLocked() *Stats {
 		leaseBytes, edition = StripeLeaseBytes, s.stripe.edition
 	}
 	return &Stats{
-		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition,
+		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition, Planned: s.ordering.planned,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), LeaseChores: s.leases.chores(), Sealed: s.leases.canLiftSeals(),
