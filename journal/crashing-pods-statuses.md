@@ -16,6 +16,12 @@ The gateway queued a PATCH for up to 5 s and then refused it with Retry-After, w
 | A gate of its own, with few seats and no queue | It starts narrow, so a burst in a calm cluster would be put off for 10 s. And it is one more control loop |
 | **Refuse both at once, with no Retry-After, while any status waits for a seat** | Chosen. Repeats use exactly the seats that nothing else wants |
 
+## A queue that never formed
+
+That rule alone did nothing at first. 50 nodes crashed 500 pods before an apiserver on one busy core, and only 212 calls were put off, while healthy pods' statuses had a median of 17 s, as with f84e26c8.
+A status gives up its seat after 250 ms, so that a hung webhook cannot hold the gate. An apiserver that takes 400 ms for everything therefore never has a queue at the gateway.
+Four statuses in a second that outlast their seats now count as busy too. One pod that has waited 30 s still passes each 200 ms, so that a hung webhook cannot stop all turns.
+
 ## What a refused GET hides
 
 The gateway must judge a GET before it knows what the PATCH will say. So it remembers each crashing pod, and lets its GETs pass in two cases:

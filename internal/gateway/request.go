@@ -144,7 +144,12 @@ func (r *request) seated(turn *gate.Turn) {
 		return
 	}
 	if r.Kind != apicall.Event {
-		time.AfterFunc(longestSeat, func() { turn.Leave(true) })
+		podTurns, ofStatus := r.podTurns, r.Kind == apicall.Status
+		time.AfterFunc(longestSeat, func() {
+			if turn.Leave(true) && ofStatus {
+				podTurns.StatusWasSlow(time.Now())
+			}
+		})
 	}
 	r.send()
 }

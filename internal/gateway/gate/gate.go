@@ -128,16 +128,16 @@ func (g *Gate) Join(namespace string, account uint64, verdict func(*Turn)) {
 }
 
 // Leave gives up the seat. served says that the apiserver has done the work, so that the
-// time shows how busy it is. Later calls do nothing, nor do those on nil.
-func (t *Turn) Leave(served bool) {
+// time shows how busy it is. Later calls do nothing and report false, as do those on nil.
+func (t *Turn) Leave(served bool) (left bool) {
 	if t == nil {
-		return
+		return false
 	}
 	g := t.gate
 	g.mu.Lock()
 	defer g.unlock()
 	if !t.seated {
-		return
+		return false
 	}
 	now := g.now()
 	t.seated = false
@@ -146,6 +146,7 @@ func (t *Turn) Leave(served bool) {
 	}
 	g.leave(t, now, served)
 	g.seat(now)
+	return true
 }
 
 // LeaseTook tells the gate how long an apiserver that it guards took to write a Lease.

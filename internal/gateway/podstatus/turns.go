@@ -27,6 +27,10 @@ const (
 	longestLeastWait = 30 * time.Second
 	// Until pods have been put off, so many statuses may queue for a seat. Then a burst in a calm cluster passes.
 	calmQueue = 32
+	// A slow status gives up its seat, so slow apiservers may have no queue at the gateway. So many such in slowWithin show that they are busy.
+	manySlow, slowWithin = 4, time.Second
+	// However busy they are, one pod that has waited for longestLeastWait has its turn this often.
+	turnAtLeastEvery = 200 * time.Millisecond
 
 	// A kubelet's longest back-off is five minutes.
 	forgetAfter, sweepEvery = 15 * time.Minute, time.Minute
@@ -64,7 +68,9 @@ type Turns struct {
 
 	leastWait        time.Duration
 	adjusted, swept  time.Time
-	due, foundNoSeat int // since the last adjustment
+	lastTurn         time.Time
+	slowAt           [manySlow]time.Time // of the latest slow statuses, the oldest first
+	due, foundNoSeat int                 // since the last adjustment
 }
 
 type record struct {
@@ -133,6 +139,14 @@ func (t *Turns) Forget(pod Pod) {
 	delete(t.pods, pod)
 }
 
+// StatusWasSlow says that an apiserver has held some status for longer than it may keep a seat.
+func (t *Turns) StatusWasSlow(now time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	copy(t.slowAt[:], t.slowAt[1:])
+	t.slowAt[manySlow-1] = now
+}
+
 func (t *Turns) takeTurn(now time.Time, r *record, queued int) Verdict {
 	t.adjust(now)
 	if r.waitsSince.IsZero() {
@@ -142,11 +156,13 @@ func (t *Turns) takeTurn(now time.Time, r *record, queued int) Verdict {
 		return PutOff
 	}
 	t.due++
-	if queued > calmQueue || queued > 0 && t.leastWait > 0 {
+	if queued > calmQueue || queued > 0 && t.leastWait > 0 || now.Sub(t.slowAt[0]) < slowWithin {
 		t.foundNoSeat++
-		return PutOff
+		if now.Sub(t.lastTurn) < turnAtLeastEvery || now.Sub(r.waitsSince) < longestLeastWait {
+			return PutOff
+		}
 	}
-	r.waitsSince, r.turnBegan = now, now
+	r.waitsSince, r.turnBegan, t.lastTurn = now, now, now
 	return InTurn
 }
 

@@ -177,3 +177,21 @@ func TestCrashingPodsTakeFairTurnsAndAreSoonRightAfterAFlood(t *testing.T) {
 		t.Error("that is unfair, wasteful or slow")
 	}
 }
+
+func TestSlowAPIServersLeaveCrashingPodsOnlyATrickleOfTurns(t *testing.T) {
+	const pods, long = 1000, time.Minute
+	turns, patch, passed := NewTurns(), between(crashed, backingOff), 0
+	for range manySlow {
+		turns.StatusWasSlow(start)
+	}
+	for i := range long / (10 * time.Millisecond) {
+		now := start.Add(i * 10 * time.Millisecond)
+		turns.StatusWasSlow(now)
+		if turns.Patch(now, Pod(i%pods), patch, idle) != PutOff {
+			passed++
+		}
+	}
+	if passed == 0 || passed > int(long/turnAtLeastEvery) {
+		t.Errorf("%d statuses passed", passed)
+	}
+}
