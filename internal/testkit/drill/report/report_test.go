@@ -102,3 +102,14 @@ func TestTheStoresWordsStayText(t *testing.T) {
 		t.Errorf("got\n%s\n%s", &text, &page)
 	}
 }
+
+func TestTheStoresCoresAreDividedByShardAndLane(t *testing.T) {
+	r := run(time.Now(), func(*record.Recorder) {})
+	r.Seconds.Add(0, record.Sample{Store: map[string]record.Usage{
+		"events-1": {CPU: time.Second}, "events-a": {CPU: time.Second / 2}, "main-a": {CPU: time.Second / 5},
+	}})
+	notes := strings.Join(New(r).Notes(), "\n")
+	if !strings.Contains(notes, "1.7 in the store (events 1.5, main 0.2)") {
+		t.Error(notes)
+	}
+}

@@ -69,7 +69,7 @@ func (r *Report) Notes() []string {
 	}
 	cores := fmt.Sprintf("cores busy during the flood: %.1f in the generator", r.GeneratorCores)
 	if r.StoreCores > 0 {
-		cores += fmt.Sprintf(", %.1f in the store", r.StoreCores)
+		cores += fmt.Sprintf(", %.1f in the store (%s)", r.StoreCores, r.coresByName())
 	}
 	if r.EventCPU > 0 {
 		notes = append(notes, r.eventCost())
@@ -79,6 +79,20 @@ func (r *Report) Notes() []string {
 		notes[i] = printable(note)
 	}
 	return notes
+}
+
+// coresByName divides the store's cores during the flood among the shards and lanes that its processes are named for.
+func (r *Report) coresByName() string {
+	cores := map[string]float64{}
+	for id, usage := range r.Flood().Store() {
+		name, _, _ := strings.Cut(id, "-")
+		cores[name] += usage.CPU.Seconds() / r.Plan.Flood.Seconds()
+	}
+	var shares []string
+	for _, name := range slices.Sorted(maps.Keys(cores)) {
+		shares = append(shares, fmt.Sprintf("%s %.1f", name, cores[name]))
+	}
+	return strings.Join(shares, ", ")
 }
 
 func (r *Report) eventCost() string {
