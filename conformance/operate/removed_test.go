@@ -172,10 +172,17 @@ func TestARemovedMachineIsShutOutWhateverItsCertificateIsNamed(t *testing.T) {
 			g.edit("{dir: certs}", fmt.Sprintf("{dir: certs, peers: [%q]}", names.pattern))
 			authority, _, err := trust.OpenAuthority(g.certs)
 			check(t, err)
+			issued, err := authority.Holders()
+			check(t, err)
+			hosts := []string{"d"}
+			for _, holder := range issued {
+				hosts = append(hosts, holder.Hosts...)
+			}
 			for _, name := range []string{"a", "b", "c", "d"} { // with no organizational unit
 				files := trust.Files(g.certs, trust.Peer, name)
 				subject := pkix.Name{CommonName: fmt.Sprintf(names.format, name)}
-				check(t, authority.Sign(files.Cert, files.Key, subject, []string{"127.0.0.1"}, x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth))
+				// `keyspace certs` would replace one that lacked any of these hosts.
+				check(t, authority.Sign(files.Cert, files.Key, subject, hosts, x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth))
 			}
 			g.foundWithSpare()
 			if how == "otherwise" {
@@ -185,7 +192,11 @@ func TestARemovedMachineIsShutOutWhateverItsCertificateIsNamed(t *testing.T) {
 			g.startEach([]string{"b", "c"})
 			run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
 			g.waitWhole()
-			g.everywhere(credentials(t, g.certs, "peer-a"), false)
+			dropped := credentials(t, g.certs, "peer-a")
+			if subject := dropped.Certificates[0].Leaf.Subject; subject.String() != "CN="+fmt.Sprintf(names.format, "a") {
+				t.Fatal("the certificate has been replaced with one of", subject)
+			}
+			g.everywhere(dropped, false)
 			g.everywhere(credentials(t, g.certs, "peer-d"), true)
 		})
 	}
