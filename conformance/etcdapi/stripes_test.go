@@ -138,21 +138,28 @@ func TestAStripeThatIsDownStopsOnlyItsKeys(t *testing.T) {
 		t.Errorf("the range delete got %v, want no leader", err)
 	}
 
-	_, err := client.Revoke(within(t), lease)
-	must(t, err)
 	later := grant(t, client, 3600)
 	written := put(t, client, keyInStripe(2, 0), "v", clientv3.WithLease(later))
-	if got := nextEvents(t, watch, 2); string(got[0].Kv.Key) != spared || got[1].Kv.ModRevision != written {
+	if got := nextEvents(t, watch, 1); got[0].Kv.ModRevision != written {
 		t.Errorf("the watch went on with %v", got)
 	}
+
+	_, err := client.Revoke(within(t), lease)
+	must(t, err)
+	written = put(t, client, keyInStripe(2, 0), "v")
+	if n := get(t, client, spared).Count; n != 0 {
+		t.Error("the key of a revoked lease is left in a stripe that is up")
+	}
+	expectSilence(t, watch)
 
 	cluster.Restart(stripe...)
 	cluster.WaitReady()
 	if n := get(t, client, stranded).Count; n != 0 {
 		t.Error("the key of a revoked lease came back with its stripe")
 	}
-	if e := nextEvents(t, watch, 1)[0]; string(e.Kv.Key) != stranded || e.Type != clientv3.EventTypeDelete || e.Kv.ModRevision <= written {
-		t.Errorf("the watch got %v", e)
+	got := nextEvents(t, watch, 3)
+	if got[0].Type != clientv3.EventTypeDelete || got[1].Kv.ModRevision != got[0].Kv.ModRevision || got[2].Kv.ModRevision != written {
+		t.Errorf("the watch got %v", got)
 	}
 	put(t, client, stranded, "v", clientv3.WithLease(later))
 }

@@ -12,3 +12,5 @@ We first guessed that the router had not yet connected to the stripe. Logging it
 **Test.** `TestARevokeIsAtOnceInEachStripeThatHasAReplicaThatKeepsUp` fails without the fix. The first test then needed no retry in 12 runs.
 
 **Cost.** A Revoke can take its extra second in that state too.
+
+Routers no longer probe for survivors: [a lease ends at one revision in every stripe](../one-revision-for-a-leases-end.md).

@@ -37,3 +37,5 @@ So the router asks again for its whole second, which `TestARevokeWaitsForASurviv
 The first is an open bug, since 22ef8551 gave that stripe no revision and kept those watches going. To undo it brings back the wrong answer, and no other fix was tried.
 `TestARevokeStopsNoWatchIfAStripesLastReplicaThenFallsSilent` marks it. It pauses the survivor after the Revoke, which a router cannot tell from a cut.
 Two lineages with one epoch, such as two foundings, look alike to the ordering group, and so to a router that hears only the abandoned one. That was not tried.
+
+Routers no longer probe for survivors: [a lease ends at one revision in every stripe](../one-revision-for-a-leases-end.md).

@@ -1,6 +1,6 @@
 # A revoked lease's keys exist at a later write's revision
 
-**Fixed** from `finalize` on, for a Revoke while a replica of the stripe survives. **Open** otherwise. Also in 22ef8551. **Found by** an independent tester's model checker.
+**Fixed** in cluster version 11, [by the first option in the table](../one-revision-for-a-leases-end.md). The fix below was version 10's. Also in 22ef8551. **Found by** an independent tester's model checker.
 
 **How it shows.** A stripe has no quorum, a Revoke succeeds, and a put in another stripe follows. A list at that put's revision has the lease's keys in the first stripe. Reads of the present never do.
 

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -41,19 +40,26 @@ func revoking(atOnce int64) func(*stripedShard) {
 	}
 }
 
-func TestARevokeHasOneRevisionInAStripeThatIsAway(t *testing.T) {
-	same(t, "after a Revoke", endWhileAway(t, version.Newest, revoking(1)), nil)
-	if endWhileAway(t, version.Newest, revoking(0)) == nil {
-		t.Error("a Revoke without the field, such as an earlier build's, does not replay as it ran")
+func expiring(s *stripedShard) { s.pass(awayTTL * time.Second) }
+
+func TestALeaseEndsAtOneRevisionInAStripeThatIsAway(t *testing.T) {
+	same(t, "after a Revoke", endWhileAway(t, version.Newest, revoking(0)), nil)
+	same(t, "after an expiry", endWhileAway(t, version.Newest, expiring), nil)
+}
+
+func TestInVersion10OnlyAMarkedRevokeHasOneRevisionInAStripeThatIsAway(t *testing.T) {
+	same(t, "after a marked Revoke", endWhileAway(t, 10, revoking(1)), nil)
+	if endWhileAway(t, 10, revoking(0)) == nil || endWhileAway(t, 10, expiring) == nil {
+		t.Error("an end without the mark does not replay as it ran")
 	}
 }
 
-func TestARevokeGivesNoRevisionToAnExceptedStripeThatIsAway(t *testing.T) {
+func TestInVersion10ARevokeGivesNoRevisionToAnExceptedStripeThatIsAway(t *testing.T) {
 	for excepted := range 2 {
-		except := shardapi.StripesWhere(2, func(number int) bool { return number == excepted })
-		left := endWhileAway(t, version.Newest, func(s *stripedShard) {
+		except := []byte{1 << excepted}
+		left := endWhileAway(t, 10, func(s *stripedShard) {
 			revoke := etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, 1), shardapi.AtOnceField, 1)
-			s.do(shardapi.OpLeaseRevoke, etcdwire.AppendBytes(revoke, shardapi.ExceptField, []byte(except)), shardapi.OK)
+			s.do(shardapi.OpLeaseRevoke, etcdwire.AppendBytes(revoke, shardapi.ExceptField, except), shardapi.OK)
 		})
 		same(t, "whether the first stripe's key is left", left != nil, excepted == 0)
 	}
@@ -79,9 +85,4 @@ func TestTheOrderingGroupNamesOnlyAnEpochInWhichAStripeServes(t *testing.T) {
 	expect("after its own recovery", shardapi.StripeAway, 0)
 	s.settle()
 	expect("once the stripes have rejoined", shardapi.OK, 2)
-}
-
-func TestAnExpiryHasOneRevisionInAStripeThatIsAway(t *testing.T) {
-	expire := func(s *stripedShard) { s.pass(awayTTL * time.Second) }
-	knownbug.Shows(t, "An expired lease's keys can exist at a later write's revision", endWhileAway(t, version.Newest, expire))
 }

@@ -14,7 +14,7 @@ import (
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
 // leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, unusedleases.go for the leases that stripes forget, and floor.go for writes that were given up.
 
-// A stripe is away once it has not reported for this long. It is then given no revision but that of a Revoke with shardapi.AtOnceField, since a watch would have to wait for it.
+// A stripe is away once it has not reported for this long. It is then given no revision but that of a lease's end, since a watch would have to wait for it.
 const awayAfter = 1500 * time.Millisecond
 
 const mostQueuedBytes = 4 * shardapi.PageBytes
@@ -263,8 +263,8 @@ func (o *ordering) announceLease(began lease) {
 	}
 }
 
-// announceLeaseEnd deletes a lease's keys in one revision, except those of a stripe that is away.
-// With atOnce it does so there too: see shardapi.AtOnceField and ExceptField. One that rejoins keeps no history from before.
+// announceLeaseEnd deletes a lease's keys in one revision. A stripe that rejoins is told later, since it keeps no history from before.
+// Earlier versions also put off a stripe that is away, unless atOnce: see shardapi.AtOnceField and ExceptField.
 func (o *ordering) announceLeaseEnd(id int64, atOnce bool, except shardapi.StripeSet) {
 	o.advance()
 	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: o.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
@@ -273,7 +273,7 @@ func (o *ordering) announceLeaseEnd(id int64, atOnce bool, except shardapi.Strip
 		switch _, neverTold := l.owedLeases[id]; {
 		case neverTold:
 			delete(l.owedLeases, id)
-		case l.rejoins() || l.away(o.clock) && (!atOnce || except.Has(i)):
+		case l.rejoins() || o.version < endsLeasesEverywhere && l.away(o.clock) && (!atOnce || except.Has(i)):
 			l.owedEnds = append(l.owedEnds, id)
 		default:
 			l.issueChange(ended)

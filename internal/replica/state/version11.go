@@ -6,4 +6,6 @@ import "example.com/keyspace.git/internal/wire/version"
 const (
 	// stopsRenewals: no TTL lease is renewed across a restore or a recovery. See unrenewable.go.
 	stopsRenewals version.Number = 11
+	// endsLeasesEverywhere: a lease ends at one revision in every stripe, also in one that is away. See announceLeaseEnd.
+	endsLeasesEverywhere version.Number = 11
 )

@@ -67,7 +67,7 @@ func (h Home) seemsToHaveParts(ctx context.Context, id int64) bool {
 // revokeAtHome also returns what is left of the lease, if the reply is OK. intent is for shardapi.IntentField. With an error, nothing has been revoked.
 func (h Home) revokeAtHome(ctx context.Context, t admission.Ticket, id int64, grant, intent uint64) (reply shardapi.Reply, left shardapi.LeaseFacts, err error) {
 	request := AskingFacts(etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, id), shardapi.GrantField, int64(grant+1)))
-	request = etcdwire.AppendInt(request, shardapi.IntentField, int64(intent))
+	request = etcdwire.AppendInt(etcdwire.AppendInt(request, shardapi.IntentField, int64(intent)), shardapi.AtOnceField, 1)
 	for {
 		if reply = h.Shards(h.Name).Do(ctx, shardapi.OpLeaseRevoke, request, t); reply.Code != shardapi.PartsUnlisted {
 			break
@@ -126,7 +126,7 @@ func (h Home) forgetEndedParts(ctx context.Context, left shardapi.LeaseFacts) er
 }
 
 func (shards Shards) end(ctx context.Context, part shardapi.LeasePart) error {
-	_, err := shards.write(ctx, part.Shard, shardapi.OpPartEnd, shardapi.PartChange{LeasePart: part}.Append(nil))
+	_, err := shards.write(ctx, part.Shard, shardapi.OpPartEnd, shardapi.PartChange{LeasePart: part, AtOnce: true}.Append(nil))
 	return err
 }
 

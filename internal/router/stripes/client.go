@@ -213,10 +213,6 @@ func (c *Client) Submit(w *session.Write) {
 		go c.compactOnceLevel(w)
 		return
 	}
-	if w.Op == shardapi.OpLeaseRevoke || w.Op == shardapi.OpPartEnd {
-		c.endLease(w)
-		return
-	}
 	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpDeleteRange {
 		c.order.Submit(w)
 		return

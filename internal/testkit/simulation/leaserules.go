@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -44,5 +45,44 @@ func (c *catastrophe) checkNoneIsRenewed(ids []int64) {
 				answered = answered || r.Code == shardapi.OK
 			})
 		}, func() bool { return answered })
+	}
+}
+
+// leaseEnds follows the leases of an ordering group, by ID.
+type leaseEnds struct {
+	liveAt  map[int64]uint64 // the last entry after which it was seen to live, with the rules in force
+	endedBy map[int64]int64  // the group's revision when it was first seen to have ended
+}
+
+// observe takes a replica of the ordering group that has applied an entry.
+func (e *leaseEnds) observe(p *process) {
+	stats, live := p.store.Stats(), map[int64]bool{}
+	if stats.Version < leaseRulesSince {
+		return
+	}
+	if e.liveAt == nil {
+		e.liveAt, e.endedBy = map[int64]uint64{}, map[int64]int64{}
+	}
+	var listed etcdserverpb.LeaseLeasesResponse
+	must(proto.Unmarshal(p.store.Read(shardapi.OpLeaseLeases, nil, nil).Body, &listed))
+	for _, l := range listed.Leases {
+		live[l.ID] = true
+		if e.endedBy[l.ID] == 0 {
+			e.liveAt[l.ID] = max(e.liveAt[l.ID], p.applied.Index)
+		}
+	}
+	for id, index := range e.liveAt {
+		if !live[id] && p.applied.Index > index {
+			e.endedBy[id] = stats.Revision
+			delete(e.liveAt, id)
+		}
+	}
+}
+
+// checkDelete takes the revision at which a stripe has deleted a lease's key.
+func (e *leaseEnds) checkDelete(key string, revision int64) {
+	ended := e.endedBy[leaseOfKey(key)]
+	if ended != 0 && revision > ended {
+		violated("%s exists until revision %d, and its lease had ended by revision %d", key, revision, ended)
 	}
 }

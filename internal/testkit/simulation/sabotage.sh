@@ -56,6 +56,7 @@ without "the holders of a gap" internal/replica/consensus/holder.go 's/min(n\.qu
 without "the wait for a gap to fill" internal/replica/consensus/gap.go 's/through == g\.end\.Index {/true {/'
 
 test=Striped
+without "a lease's end in a stripe that is away" internal/replica/state/order.go 's/o\.version < endsLeasesEverywhere && //'
 without "the end of renewals at a stripe's recovery" internal/replica/state/rejoin.go 's/o\.leases\.stopRenewals()//'
 without "the skipping of entries below the floor" internal/replica/state/floor.go 's/return e\.Permit\.VoidAt(o\.floors.*/return false/'
 without "the floor above a silent router's permits" internal/replica/proposer/permits.go 's/k\.void = max(k\.void, r\.holding\.given)//'

@@ -27,7 +27,8 @@ type stripedShard struct {
 	change    *restriping // nil unless this is one of two editions, which then has the history
 	laggard   *machine    // of the ordering group, if it is chosen already for a catastrophe
 	routers   []*stripedRouter
-	serial    int64         // of the last value or lease
+	serial    int64 // of the last value or lease
+	leaseEnds leaseEnds
 	cutOff    *world        // a stripe that does not reach the ordering group, or nil
 	stalledAt time.Duration // when it begins to say so
 
@@ -252,6 +253,7 @@ func (s *stripedShard) checkApplied(p *process) {
 		f, err := shardapi.ParseFrontier(p.store.Read(shardapi.OpFrontier, nil, nil).Body)
 		must(err)
 		s.frontiers = append(s.frontiers, f)
+		s.leaseEnds.observe(p)
 		return
 	}
 	if stats.Revision > s.through[number] {
@@ -285,6 +287,8 @@ func (s *stripedShard) addChanges(p *process, number int) {
 		case !strings.HasPrefix(key, leasedPrefix):
 			h.versions[key] = append(h.versions[key], v)
 			continue
+		default:
+			s.leaseEnds.checkDelete(key, v.revision)
 		}
 		h.add(key, v)
 	}

@@ -20,9 +20,9 @@ func IsDefaultShardsID(id int64) bool { return id&^(DefaultShardsIDs-1) == First
 
 // Routers add these fields to etcd's requests about leases.
 const (
-	// ExceptField of a revoke has the StripeSet to which its AtOnceField does not apply.
+	// ExceptField of a revoke has the StripeSet to which its AtOnceField does not apply. Only routers of cluster version 10 set it.
 	ExceptField = 8
-	// AtOnceField of a revoke, if it is set, gives the lease's end its revision in stripes that are away too.
+	// AtOnceField of a revoke, if it is set, gives the lease's end its revision in stripes that are away too. From cluster version 11, every end has that.
 	AtOnceField = 9
 	// GrantField of a revoke, unless it is 0, is one more than the LeaseFacts.Grant that the lease must have.
 	GrantField = 10

@@ -26,7 +26,7 @@ const (
 const (
 	OpMeasure Op = iota + 104 // etcd's Range; replies with about the size of its key-values, as an Int
 	OpLookUp                  // Lookup; replies with the key-values of its first keys, up to about a page
-	OpKeepUp                  // as OpRevision, but the replica must first hear from the ordering group
+	OpKeepUp                  // as OpRevision, but the replica must first hear from the ordering group; only routers of cluster version 10 ask
 )
 
 // Outcomes in a striped shard. They changed no key.

@@ -25,8 +25,6 @@ import (
 const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
-	// View.Advancing lasts this long after a beacon with a new index. An idle leader commits more often.
-	advancingFor = 750 * time.Millisecond
 
 	// The housekeeper's ticks. A router has many Clients of a wide shard, so theirs are slower.
 	busyTick, wideTick, idleTick = 5 * time.Millisecond, 20 * time.Millisecond, 100 * time.Millisecond
@@ -61,9 +59,7 @@ type Options struct {
 type View struct {
 	Leader, Term, Index uint64 // Leader is 0 if there is none
 	Healthy             bool   // the leader is committing
-	Advancing           bool   // it has done so too lately for a stripe to be away for want of a quorum
 	Followed            bool   // the Client reaches no leader, but a follower has lately been applying one's entries
-	Survives            bool   // the Client reaches no leader, but a replica that can be read
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
 	Pace                time.Duration // shardapi.Grant.Pace
@@ -162,9 +158,9 @@ func (c *Client) View() View {
 	}
 	if r.leader == nil {
 		now := c.now()
-		v.LeaderlessFor, v.Followed, v.Survives = now-r.leaderLost, now < r.followedUntil, r.fallback != nil
+		v.LeaderlessFor, v.Followed = now-r.leaderLost, now < r.followedUntil
 	} else {
-		v.Leader, v.Healthy, v.Advancing = r.leader.id, r.news.Healthy, r.advancing
+		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
 	}
 	return v
 }

@@ -33,8 +33,6 @@ type contact struct {
 	heardAt time.Duration
 	// reachedAt is when it was last known to hear the router too, as of that news' arrival.
 	reachedAt time.Duration
-	// advancingUntil is for View.Advancing.
-	advancingUntil time.Duration
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock
@@ -43,9 +41,7 @@ type contact struct {
 
 func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
 	c.clock.Hear(beacon.Clock, now)
-	if c.earlierRevision = c.beacon.Revision; c.conn != nil && beacon.Index > c.beacon.Index {
-		c.advancingUntil = now + advancingFor
-	}
+	c.earlierRevision = c.beacon.Revision
 	c.conn, c.beacon, c.heardAt = conn, beacon, now
 	c.reachedAt = max(c.reachedAt, now-beacon.SilentFor)
 }
@@ -70,7 +66,6 @@ type routes struct {
 	pace          time.Duration   // View.Pace
 	news          shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers     []*replica      // healthy and readable
-	advancing     bool            // View.Advancing
 	followedUntil time.Duration   // for View.Followed
 	listers       []*replica      // take bulk reads in turn
 	fallback      *replica        // the most advanced readable replica, healthy or not
@@ -159,7 +154,6 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader session.Leader
 	if next.leader != nil {
 		k := &next.leader.contact
-		next.advancing = k.beacon.Healthy && now < k.advancingUntil
 		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock, Stalled: k.beacon.Stalled}, next.leader
 	}
 	if next.fallback != nil {
