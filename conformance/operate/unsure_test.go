@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // strand leaves a write in the log of the default shard's leader alone, which is then dead while its peers serve.
@@ -80,14 +80,14 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
 	client := c.Dial(nil, c.Endpoints("")[0])
 	put(t, client, "/sure", "v")
-	recoverFromIt := strand(t, c, client, clientv3.OpPut("/k", "timed out"))
-	seen, err := client.Put(patient(t), "/k", "acknowledged")
+	recoverFromIt := strand(t, c, client, clientv3.OpPut("/k/1", "timed out"))
+	seen, err := client.Put(patient(t), "/k/1", "acknowledged")
 	check(t, err)
 	stranded := isStranded(c, "timed out")
 	said := recoverFromIt()
 
 	expect(t, client, "/sure", "v")
-	kvs := list(t, client, "/k").Kvs
+	kvs := list(t, client, "/k/1").Kvs
 	if stranded != (len(kvs) == 1) {
 		t.Fatalf("the shard has %v, and whether the put was logged is %v", kvs, stranded)
 	} else if !stranded {
@@ -99,9 +99,21 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	if !strings.Contains(said, fmt.Sprintf("from %d to %[1]d are in doubt", kvs[0].ModRevision)) {
 		t.Errorf("%v passes for settled:\n%s", kvs[0], said)
 	}
-	var shared error
-	if kvs[0].CreateRevision == seen.Header.Revision {
-		shared = errors.New("the key that timed out has the lost key's create_revision")
+	if kvs[0].CreateRevision != seen.Header.Revision {
+		t.Fatalf("%v lacks the lost key's create_revision, %d", kvs[0], seen.Header.Revision)
 	}
-	knownbug.Shows(t, "A key whose create timed out can pass for one that was lost", shared)
+	expectRefusal := func(where string, client *clientv3.Client) {
+		t.Helper()
+		lost := clientv3.Compare(clientv3.CreateRevision("/k/1"), "=", seen.Header.Revision)
+		for _, op := range []clientv3.Op{clientv3.OpGet("/k/1"), clientv3.OpDelete("/k/1")} {
+			if done, err := client.Txn(patient(t)).If(lost).Then(op).Commit(); !errors.Is(err, rpctypes.ErrCompacted) {
+				t.Errorf("%s, a compare with the lost key's create_revision gave %v, %v", where, done, err)
+			}
+		}
+	}
+	expectRefusal("after the recovery", client)
+	c.WaitReady()
+	expectRefusal("in restored stripes", chosenLeases{c, t, client}.restored("shards: [{name: default, stripes: 2, replicas: 1}]").client)
+	run(t, c, "split", "/k/", "moved", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
+	expectRefusal("after a split", c.Client(""))
 }

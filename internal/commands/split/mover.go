@@ -165,7 +165,11 @@ func (m *Mover) endLoad(ctx context.Context, past int64) error {
 	if _, err := m.target.MoveState(ctx); err != nil {
 		return err
 	}
-	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, past+revisionGap)})
+	source, err := m.source.MoveState(ctx)
+	if err != nil {
+		return err
+	}
+	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: source.UnsureCreates.AppendLast(codec.AppendInt(nil, past+revisionGap))})
 }
 
 // Settle is for a Move that has died. It lifts the fence, unless the new shard has been opened, and then reports that routers are still to be told.

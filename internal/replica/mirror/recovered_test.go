@@ -4,10 +4,14 @@ import (
 	"errors"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // One replica of the new stripe stops. Its peers go on until the shard has switched, and are then lost.
@@ -55,5 +59,32 @@ func TestANewStripeOpensFromASurvivorThatStoppedMidCopy(t *testing.T) {
 		if err := openFrom(stops); err != nil {
 			t.Errorf("it stopped %s: %v", name, err)
 		}
+	}
+}
+
+func TestANewStripeKnowsTheCreatesThatARecoveryWasUnsureOf(t *testing.T) {
+	c := newChange(t)
+	stamp := version.Newest.Stamp(state.EncodeEntry(0, nil))
+	c.check(c.order.Apply(stamp, nil))
+	c.index++
+	c.check(c.stripe.Hold(c.index, 1, c.stripe.Progress().Wrap(stamp, 0, 0, shardapi.Permit{}), unanswered))
+	c.do(shardapi.OpPlanEdition, edition.Append(nil))
+	for at := (shardapi.MirrorPlace{}); !at.Leased; at, _ = c.stripe.Progress().Mirror() {
+		c.round(stepBytes)
+	}
+	c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("key")))
+	c.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), 1))
+	c.do(shardapi.OpPut, etcdwire.AppendBytes(nil, 1, []byte("later")))
+	for rounds := 0; c.round(stepBytes); rounds++ {
+		if rounds == 20 {
+			t.Fatal("it does not open")
+		}
+	}
+	c.learn()
+	compare := &pb.Compare{Key: []byte("key"), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: 2}}
+	txn, err := proto.Marshal(&pb.TxnRequest{Compare: []*pb.Compare{compare}})
+	c.check(err)
+	if code := c.stripe.Read(shardapi.OpReadTxn, txn, nil).Code; code != shardapi.Compacted {
+		t.Errorf("a compare with the key's create_revision gets code %d", code)
 	}
 }

@@ -179,6 +179,9 @@ func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
 		switch op := &ops[i]; op.Kind {
 		case etcdwire.Txn:
 			x.succeeded[i] = x.holds(op)
+			if x.comparesUnsureCreate(op) {
+				code = shardapi.Compacted
+			}
 		case etcdwire.Put:
 			if loan, ok := loans[op.Lease]; ok {
 				code = x.store.leases.checkLoan(loan)

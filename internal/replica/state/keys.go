@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -15,7 +16,9 @@ type keys struct {
 	timeline timeline
 	digests  digests
 	unsure   Unsure // is in no snapshot
-	ofStripe bool   // its revisions come from an ordering group
+	// unsureCreates are of every recovery that its keys have been through, here or in a store that they came from.
+	unsureCreates shardapi.UnsureCreates
+	ofStripe      bool // its revisions come from an ordering group
 }
 
 // A position is how far a store has come.

@@ -48,7 +48,7 @@ func (x *execution) leasesForMirror(body []byte) shardapi.Code {
 	case q.Edition != x.store.ordering.planned:
 		return shardapi.Superseded
 	}
-	var page shardapi.LeasePage
+	page := shardapi.LeasePage{UnsureCreates: x.store.unsureCreates}
 	x.store.leases.byID.Ascend(q.From, func(l lease) bool {
 		if page.More = len(page.Leases) == q.Most; !page.More && !l.closed {
 			page.Leases = append(page.Leases, l.told())
@@ -59,14 +59,15 @@ func (x *execution) leasesForMirror(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-func (m *mirroring) copyLeases(encoded []byte) bool {
+func (st *stripe) copyLeases(encoded []byte) bool {
 	page, err := shardapi.ParseLeasePage(encoded)
 	if err != nil {
 		return false
 	}
 	for _, l := range page.Leases {
-		m.copyLease(l)
+		st.copyLease(l)
 	}
+	st.noteUnsureCreates(page.UnsureCreates)
 	return true
 }
 

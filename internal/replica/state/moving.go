@@ -173,11 +173,12 @@ const MaxLoadedBytes = 10 << 20
 
 func (m *moves) endLoad(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
-	revision := r.Int()
+	revision, unsure := r.Int(), shardapi.ReadUnsureCreates(&r)
 	if r.Err() != nil || revision > maxStartRevision {
 		return shardapi.Malformed
 	}
 	if m.guard.Loading {
+		m.noteUnsureCreates(unsure)
 		m.leases.dropEndedParts()
 		if m.guard.Loading = false; !m.ofStripe { // a stripe follows its ordering group there
 			m.restartAt(max(revision, m.guard.loadedRevision, m.revision+1))

@@ -188,7 +188,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpRevision, shardapi.OpKeepUp:
 		return shardapi.OK
 	case shardapi.OpMoveState:
-		x.out = x.store.moves.guard.Append(x.out)
+		move := x.store.moves.guard.MoveState
+		move.UnsureCreates = x.store.unsureCreates
+		x.out = move.Append(x.out)
 		return shardapi.OK
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		return x.readPage(op, body)

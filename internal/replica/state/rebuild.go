@@ -22,7 +22,7 @@ func NewRebuild(empty *Store) *Rebuild {
 	return &Rebuild{store: empty, revision: empty.revision}
 }
 
-// AddLeases takes all of a source but its keys: its leases, what keeps clients out, its cluster version, and a lower bound on revisions.
+// AddLeases takes all of a source but its keys: its leases, what keeps clients out, its cluster version, its unsure creates, and a lower bound on revisions.
 // merged gives the new name of any shard that held parts of its leases and has become part of another.
 // Leases of several sources that have one ID become one, which ends no sooner than any of them.
 func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
@@ -30,6 +30,7 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	b.revision, s.epoch, s.version = max(b.revision, source.revision), max(s.epoch, source.epoch), max(s.version, source.version)
 	s.moves.guard.MoveState, s.leases.lastSerial = source.moves.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
 	s.moves.guard.lapse(math.MaxInt64) // the run that would confirm a fence belongs to the old cluster, and so does its clock
+	s.noteUnsureCreates(source.unsureCreates)
 	s.leases.numbered = append(s.leases.numbered, source.leases.numbered...)
 	if s.stripe == nil {
 		s.leases.lost = append(s.leases.lost, source.leases.lost...)

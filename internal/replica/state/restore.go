@@ -167,6 +167,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		s.moves.guard.frozenAt = instant()
 	case verdictRecord:
 		s.comparison.verdict = shardapi.ReadVerdict(r)
+	case unsureCreatesRecord:
+		s.unsureCreates = shardapi.ReadUnsureCreates(r)
 	case sweptRecord:
 		s.dictionaries.sweptAt = instant()
 	case ownershipRecord:

@@ -63,6 +63,9 @@ const (
 	sweptRecord                    // likewise
 )
 
+// unsureCreatesRecord is left out if there are none; since format 7.
+const unsureCreatesRecord byte = 96
+
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
 func sectionOf(kind byte) byte {
 	if isStripingRecord(kind) {
@@ -75,7 +78,7 @@ func sectionOf(kind byte) byte {
 		grantedAtRecord, datedExpiredPartRecord, intentRecord, deciderRecord, listingRecord, listedExpiredPartRecord,
 		lostDatesRecord, forgottenPartRecord:
 		return leaseRecord
-	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
+	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord, unsureCreatesRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -92,6 +95,7 @@ type Snapshot struct {
 	sessions           sessions
 	guard              guard
 	verdict            *shardapi.Verdict
+	unsureCreates      shardapi.UnsureCreates
 	leases             leaseTables
 	open, dictionaries packing.Set
 	trimmed            map[*packing.Dictionary]*packing.Dictionary // nil unless TrimDictionaries was called
@@ -112,7 +116,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	at.heldFrom = revision
 	return &Snapshot{
 		store: s, guard: s.moves.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
-		leases: s.leases.clone(), striping: s.copyStriping(),
+		leases: s.leases.clone(), striping: s.copyStriping(), unsureCreates: s.unsureCreates,
 		open: s.dictionaries.open, dictionaries: s.Dictionaries(), sweptAt: s.dictionaries.sweptAt, verdict: s.comparison.verdict,
 	}
 }
@@ -166,6 +170,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	if p.verdict != nil {
 		out.record(verdictRecord)
 		out.block = p.verdict.Append(out.block)
+	}
+	if len(p.unsureCreates) > 0 {
+		out.record(unsureCreatesRecord)
+		out.block = p.unsureCreates.AppendLast(out.block)
 	}
 	if p.sweptAt != 0 {
 		out.record(sweptRecord, int64(p.sweptAt))

@@ -2,7 +2,10 @@ package state
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -18,6 +21,7 @@ const redatesUnsure version.Number = 10
 // A recovery runs the end of a log that may never have been committed. The lost replicas may then have given the
 // same revisions to other writes, and a client that saw one of those must not pass a comparison with it.
 // A create_revision stays, since the write may as well have been acknowledged, and a lock's clients know their places by it.
+// A comparison with it is refused instead.
 func (k *keys) redateAfter(sure int64) {
 	var (
 		unsure    []etcdwire.KeyValue
@@ -32,6 +36,7 @@ func (k *keys) redateAfter(sure int64) {
 		}
 		return true
 	})
+	k.noteUnsureCreates(createsAfter(sure, unsure))
 	slices.Sort(revisions)
 	revisions, first := slices.Compact(revisions), k.revision+1
 	slices.SortStableFunc(unsure, func(a, b etcdwire.KeyValue) int { return cmp.Compare(a.Mod, b.Mod) })
@@ -43,6 +48,42 @@ func (k *keys) redateAfter(sure int64) {
 	k.restartAt(k.revision + int64(len(revisions)))
 	k.unsure.First, k.unsure.Last = first, k.revision
 	k.digests.record(k.revision)
+}
+
+// createsAfter returns the span of those of the keys' create_revisions that are after sure, if there are any.
+func createsAfter(sure int64, kvs []etcdwire.KeyValue) shardapi.UnsureCreates {
+	span := shardapi.RevisionSpan{First: math.MaxInt64}
+	for _, kv := range kvs {
+		if kv.Create > sure {
+			span.First, span.Last = min(span.First, kv.Create), max(span.Last, kv.Create)
+		}
+	}
+	if span.Last == 0 {
+		return nil
+	}
+	return shardapi.UnsureCreates{span}
+}
+
+func (k *keys) noteUnsureCreates(spans shardapi.UnsureCreates) {
+	if k.version >= keepsUnsureCreates {
+		k.unsureCreates = k.unsureCreates.With(spans)
+	}
+}
+
+// comparesUnsureCreate reports whether a Txn compares an unsure create_revision with a key that has one. Its client
+// may mean a lost key of that name. Once the key has been deleted or created anew, the answer is sure again.
+func (x *execution) comparesUnsureCreate(txn *etcdwire.Op) (unsure bool) {
+	spans := x.store.unsureCreates
+	for i := txn.FirstCompare; i < txn.EndCompare && len(spans) > 0 && !unsure; i++ {
+		c := &x.request.Compares[i]
+		if c.Target == pb.Compare_CREATE && spans.Has(c.Number) {
+			x.scan(c.Key, c.End, mvcc.At(x.revision), func(v *mvcc.Version) bool {
+				unsure = spans.Has(v.Create())
+				return !unsure
+			})
+		}
+	}
+	return unsure
 }
 
 // Unsure says which keys the end of a recovered log has written.

@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A lock's clients remember their keys' create_revisions. A waiter looks for older keys, and a leader resigns by comparing its own.
@@ -42,4 +43,42 @@ func TestARecoveryNamesTheKeysWhoseDeletesItIsUnsureOf(t *testing.T) {
 	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), sure), shardapi.OK)
 	last := s.Stats().Revision
 	same(t, "what is unsure", fmt.Sprint(s.Unsure()), fmt.Sprint(Unsure{Epoch: 1, First: last, Last: last, Deletes: 1, Deleted: [][]byte{[]byte("gone")}}))
+}
+
+// compareCreate returns the code of a Txn that compares a key's create_revision, which must be the same for a write and a read.
+func (s *shard) compareCreate(key string, revision int64) shardapi.Code {
+	s.Helper()
+	compare := &pb.Compare{Key: []byte(key), Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}}
+	inner := &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Compare: []*pb.Compare{compare}}}}
+	code := s.Read(shardapi.OpReadTxn, encode(inner.GetRequestTxn()), nil).Code
+	s.do(shardapi.OpTxn, encode(&pb.TxnRequest{Success: []*pb.RequestOp{inner}}), code)
+	return code
+}
+
+// withUnsureCreate recovers a shard whose log ends with an update of "sure" and the create of "unsure".
+func withUnsureCreate(t *testing.T, v version.Number) (s *shard, sure, unsure int64) {
+	s = newShard(t)
+	s.version = v
+	sure = s.put("sure", nil, 0)
+	s.put("sure", nil, 0)
+	unsure = s.put("unsure", nil, 0)
+	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), sure), shardapi.OK)
+	return s, sure, unsure
+}
+
+func TestACompareWithAnUnsureCreateRevisionIsRefusedWhileItsKeyLives(t *testing.T) {
+	s, sure, unsure := withUnsureCreate(t, keepsUnsureCreates)
+	s.put("unsure", nil, 0)
+	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 2), true), s.Stats().Revision), shardapi.OK)
+	s.restore(s.disk())
+	same(t, "the unsure key", s.compareCreate("unsure", unsure), shardapi.Compacted)
+	same(t, "whether it exists", s.compareCreate("unsure", 0), shardapi.OK)
+	same(t, "a key that was only updated", s.compareCreate("sure", sure), shardapi.OK)
+	s.do(shardapi.OpDeleteRange, etcdwire.AppendBytes(nil, 1, []byte("unsure")), shardapi.OK)
+	same(t, "once it is deleted", s.compareCreate("unsure", unsure), shardapi.OK)
+	s.put("unsure", nil, 0)
+	same(t, "once it is created anew", s.compareCreate("unsure", unsure), shardapi.OK)
+
+	s, _, unsure = withUnsureCreate(t, keepsUnsureCreates-1)
+	same(t, "in an earlier version's log", s.compareCreate("unsure", unsure), shardapi.OK)
 }

@@ -8,4 +8,6 @@ const (
 	stopsRenewals version.Number = 11
 	// endsLeasesEverywhere: a lease ends at one revision in every stripe, also in one that is away. See announceLeaseEnd.
 	endsLeasesEverywhere version.Number = 11
+	// keepsUnsureCreates: a compare with a create_revision that a recovery is unsure of gets Compacted. See unsure.go.
+	keepsUnsureCreates version.Number = 11
 )

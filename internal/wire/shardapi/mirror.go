@@ -127,15 +127,19 @@ func ParseLeasesRead(b []byte) (LeasesRead, error) {
 type LeasePage struct {
 	Leases []LeaseTTL
 	More   bool
+	// UnsureCreates are the shard's. They change only in a recovery, after which a mirror begins anew.
+	UnsureCreates UnsureCreates
 }
 
 // Append appends the page's encoding to b.
-func (p LeasePage) Append(b []byte) []byte { return appendList(codec.AppendBool(b, p.More), p.Leases) }
+func (p LeasePage) Append(b []byte) []byte {
+	return p.UnsureCreates.AppendLast(appendList(codec.AppendBool(b, p.More), p.Leases))
+}
 
 // ParseLeasePage decodes what LeasePage.Append wrote.
 func ParseLeasePage(b []byte) (LeasePage, error) {
 	r := codec.NewReader(b)
-	p := LeasePage{More: r.Bool(), Leases: readList(&r, readLeaseTTL)}
+	p := LeasePage{More: r.Bool(), Leases: readList(&r, readLeaseTTL), UnsureCreates: ReadUnsureCreates(&r)}
 	if p.More && len(p.Leases) == 0 {
 		return p, codec.ErrMalformed
 	}

@@ -48,6 +48,8 @@ type MoveState struct {
 	Run        Run        `json:"-"`
 	// Opening says that a striped shard's load has ended in its ordering group, and not yet in every stripe.
 	Opening bool `json:"-"`
+	// UnsureCreates are only in the reply to OpMoveState.
+	UnsureCreates UnsureCreates `json:"-"`
 }
 
 // MovedOut reports whether an export has cut over, after which the shard serves none of its keys.
@@ -57,7 +59,7 @@ func (m MoveState) MovedOut() bool {
 
 // Append appends the reply to OpMoveState.
 func (m MoveState) Append(b []byte) []byte {
-	return codec.AppendBool(m.Run.Append(m.AppendGates(b)), m.Opening)
+	return m.UnsureCreates.AppendLast(codec.AppendBool(m.Run.Append(m.AppendGates(b)), m.Opening))
 }
 
 // AppendGates appends the load, fences and advisories to b.
@@ -89,7 +91,7 @@ func ReadGates(r *codec.Reader) MoveState {
 func ParseMoveState(b []byte) (MoveState, error) {
 	r := codec.NewReader(b)
 	m := ReadGates(&r)
-	m.Run, m.Opening = ReadRun(&r), r.Bool()
+	m.Run, m.Opening, m.UnsureCreates = ReadRun(&r), r.Bool(), ReadUnsureCreates(&r)
 	return m, r.Err()
 }
 

@@ -35,7 +35,7 @@ const (
 	OpFence                        // Fence
 	OpBeginLoad                    // a name; closes an empty shard to clients
 	OpLoad                         // Load; Fenced unless a load is under way
-	OpEndLoad                      // a varint: opens the shard at that revision or a later one, with no history
+	OpEndLoad                      // a varint and the loaded keys' UnsureCreates: opens the shard at that revision or a later one, with no history
 	OpOwn                          // Ownership: the first, or a part of the present one
 	OpDiscard                      // a KeyRange that the shard does not own: deletes its keys, past any fence
 	OpAddDictionary                // a packing.Dictionary; only a leader adds one
