@@ -21,3 +21,6 @@ Replicas still answer the probes of routers that have yet to be upgraded.
 
 **Tests.** The simulation fails if a stripe deletes a lease's key after the revision by which the ordering group had ended it, and `sabotage.sh` shows that the old rule is caught.
 `TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision` had three tries, since a probe could miss a starved replica. It now has one.
+
+The new rule shifted the simulation's seeds, and seed 142 then said that a stripe did not know a lease which had not run out. The check was wrong: the ordering group's clock had jumped ahead, which the history allows for and that check did not.
+f84e26c8 fails the same way at seed 959. The check now uses the history's clock, and is unchanged in runs without such a jump.

@@ -17,7 +17,7 @@ type stripedRouter struct {
 	*stripedShard
 	clients    map[*world]*client
 	cancels    []func() bool           // of its puts
-	livesUntil map[int64]time.Duration // by the ID of each lease that it has asked for
+	livesUntil map[int64]time.Duration // by the ID of each lease that it has asked for, on a clock that includes history.clockGain
 }
 
 func (s *stripedShard) startRouter() *stripedRouter {
@@ -66,7 +66,7 @@ func (r *stripedRouter) work() {
 		id := r.serial
 		key := fmt.Sprint(leasedPrefix, id)
 		granted := w.history.beginRenewal(key)
-		r.livesUntil[id] = w.now + leaseTTL*9/10 // clocks drift
+		r.livesUntil[id] = w.now + w.history.clockGain + leaseTTL*9/10 // clocks drift
 		c.call(shardapi.OpLeaseGrant, &etcdserverpb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL / time.Second)}, func(reply shardapi.Reply) {
 			if granted(reply) {
 				r.put(key, id)
@@ -87,7 +87,7 @@ func (r *stripedRouter) put(key string, lease int64) (cancel func() bool) {
 		if reply.Code == shardapi.Unknown {
 			r.doubted = append(r.doubted, value)
 		}
-		if reply.Code == shardapi.LeaseNotFound && c.now < r.livesUntil[lease] && !r.historyEnded {
+		if reply.Code == shardapi.LeaseNotFound && c.now+r.order.history.clockGain < r.livesUntil[lease] && !r.historyEnded {
 			violated("a stripe does not know lease %d, which has not run out", lease)
 		}
 		if reply.Code != shardapi.OK {
