@@ -24,3 +24,6 @@ Replicas still answer the probes of routers that have yet to be upgraded.
 
 The new rule shifted the simulation's seeds, and seed 142 then said that a stripe did not know a lease which had not run out. The check was wrong: the ordering group's clock had jumped ahead, which the history allows for and that check did not.
 f84e26c8 fails the same way at seed 959. The check now uses the history's clock, and is unchanged in runs without such a jump.
+
+At first the old rule passed 1,200 seeds, since a striped run seldom reached revision 200, where the simulation finalized. Striped shards now do so after revision 20, and the first seed catches it.
+With 10 to 20 clusters on four cores of a busy machine, five runs of the real tests failed on a write that was refused during a stall. They now repeat a refused write, which was not applied, and still judge the first that is.

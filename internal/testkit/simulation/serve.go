@@ -154,7 +154,7 @@ func (p *process) planProposal() {
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
 	entry = p.noter.Note(p.store, entry, b.Leases())
 	stats, wanted := p.store.Stats(), clusterversion.Oldest
-	if stats.Revision > finalizeAfter {
+	if stats.Revision > p.finalizesAfter() {
 		wanted = clusterversion.Newest
 	}
 	if stats.Version < wanted {
@@ -170,8 +170,13 @@ func (p *process) planProposal() {
 	})
 }
 
-// In a build that speaks two cluster versions, leaders put the newer in force after this revision.
-const finalizeAfter = 200
+// finalizesAfter returns the revision after which leaders put the newer cluster version in force. A striped shard takes fewer in a run.
+func (w *world) finalizesAfter() int64 {
+	if w.shard != nil {
+		return 20
+	}
+	return 200
+}
 
 // answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
 func (p *process) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {
