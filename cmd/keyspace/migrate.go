@@ -30,20 +30,33 @@ func importCommand() *cobra.Command {
 		self, _ := os.Executable() // without it, the command fails to start
 		return exec.Command(self, append([]string{fmt.Sprintf("--%s=%d", standByFlag, alarm)}, os.Args[1:]...)...)
 	}
-	return migrateCommand("from", migrate.Import, &o, cmd)
+	setUpMove("from", migrate.Import, &o, cmd)
+	cmd.MarkFlagsOneRequired("from")
+	return cmd
 }
 
 func exportCommand() *cobra.Command {
 	var o migrate.Options
 	cmd := &cobra.Command{
-		Use:   "export --to URLS",
-		Short: "Copy the running cluster into an empty etcd, and cut over to it",
+		Use:   "export {--to URLS | --snapshot FILE}",
+		Short: "Copy the running cluster into an empty etcd or a snapshot for one, and cut over to it",
 	}
-	cmd.Flags().StringArrayVar(&o.WillRestart, "will-restart", nil, "`PREFIX` of keys whose clients you will all restart, and not redirect while they run; required for leased keys that are not Kubernetes'; may be repeated")
-	return migrateCommand("to", migrate.Export, &o, cmd)
+	snapshot := cmd.Flags().String("snapshot", "", "write a `FILE` for etcdutl snapshot restore, which keeps revisions and versions; required for keys that are not Kubernetes'")
+	export := func(ctx context.Context, o migrate.Options) error {
+		if *snapshot != "" {
+			return migrate.ExportSnapshot(ctx, o, *snapshot)
+		}
+		return migrate.Export(ctx, o)
+	}
+	setUpMove("to", export, &o, cmd)
+	cmd.MarkFlagsOneRequired("to", "snapshot")
+	cmd.MarkFlagsMutuallyExclusive("to", "snapshot")
+	cmd.MarkFlagsMutuallyExclusive("override", "snapshot")
+	return cmd
 }
 
-func migrateCommand(direction string, move func(context.Context, migrate.Options) error, o *migrate.Options, cmd *cobra.Command) *cobra.Command {
+// setUpMove gives cmd the flags and the steps that both directions share.
+func setUpMove(direction string, move func(context.Context, migrate.Options) error, o *migrate.Options, cmd *cobra.Command) {
 	var overrides []string
 	var files transport.TLSInfo
 	cmd.Args, cmd.PreRun = cobra.NoArgs, outliveTerminal
@@ -55,7 +68,6 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	flags.StringVar(&files.TrustedCAFile, "etcd-ca", "", "the authority of etcd's certificates")
 	flags.StringVar(&files.CertFile, "etcd-cert", "", "a client certificate for etcd")
 	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")
-	cmd.MarkFlagsOneRequired(direction)
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	moveCluster := onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		return onAllShards(cmd, client, func(ctx context.Context, client *adminapi.Client) error {
@@ -82,7 +94,6 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 		}
 		return moveCluster(cmd, args)
 	}
-	return cmd
 }
 
 // onAllShards calls do while no other command changes the cluster, unless a split is unfinished.

@@ -35,6 +35,21 @@ func (c *Cluster) EtcdProgram() string { return c.tool("go.etcd.io/etcd/server/v
 // ETCD names another build to use where there is no bump.
 func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	c.t.Helper()
+	if bump == 0 {
+		return c.startEtcd(nil, flags)
+	}
+	return c.startEtcd([]string{c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}, flags)
+}
+
+// RestoreEtcd is StartEtcd for an etcd that etcdutl makes from a snapshot.
+func (c *Cluster) RestoreEtcd(snapshot string) string {
+	c.t.Helper()
+	return c.startEtcd([]string{snapshot}, nil)
+}
+
+// startEtcd first runs `etcdutl snapshot restore` with the arguments in restore, if there are any.
+func (c *Cluster) startEtcd(restore, flags []string) string {
+	c.t.Helper()
 	if c.etcdPort == 0 {
 		first, reservation, err := host.ReservePorts()
 		c.must(err)
@@ -47,12 +62,11 @@ func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	peer := fmt.Sprint("http://127.0.0.1:", port+1)
 	member := []string{"--data-dir=" + dir, "--name=m", "--initial-cluster=m=" + peer, "--initial-advertise-peer-urls=" + peer}
 	program := os.Getenv("ETCD")
-	if program == "" || bump != 0 {
+	if program == "" || restore != nil {
 		program = c.EtcdProgram()
 	}
-	if bump != 0 {
-		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}
-		c.must(c.Spawn(slices.Concat([]string{c.tool(etcdutl)}, restore, member)...).Wait())
+	if restore != nil {
+		c.must(c.Spawn(slices.Concat([]string{c.tool(etcdutl), "snapshot", "restore"}, restore, member)...).Wait())
 	}
 	c.runEtcd(endpoint, slices.Concat([]string{program}, member, flags, []string{
 		"--listen-peer-urls=" + peer, "--listen-client-urls=http://" + endpoint, "--advertise-client-urls=http://" + endpoint,

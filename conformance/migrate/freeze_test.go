@@ -45,7 +45,7 @@ func killAt(t *testing.T, cluster *harness.Cluster, endpoint string, at func(etc
 func awaitWrite(t *testing.T, s store, key string) {
 	t.Helper()
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		_, err := s.of(key).Put(t.Context(), key, "after the kill")
+		_, err := s.of(key).Put(t.Context(), key, object+"after the kill")
 		if err == nil {
 			return
 		}
@@ -66,7 +66,7 @@ func TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService(t *testing.T) 
 	for _, prefix := range prefixes {
 		awaitWrite(t, ours, prefix+"ns/a")
 	}
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	if exported := single(cluster.Dial(nil, endpoint)).contents(t); len(exported) != len(prefixes) {
 		t.Errorf("etcd has %v", exported)
 	}
@@ -78,7 +78,7 @@ func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
 	endpoint := cluster.StartEtcd(0)
 	old, ours := single(cluster.Dial(nil, endpoint)), single(cluster.Client(""))
 	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !old.writable(t) }, "import", noResources, "--from")
-	if awaitWrite(t, old, "/elsewhere/a"); ours.writable(t) {
+	if awaitWrite(t, old, prefixes[3]+"a"); ours.writable(t) {
 		t.Fatal("both stores take writes")
 	}
 	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
@@ -142,7 +142,7 @@ func TestAnExportThatIsCalledOffTakesNoTimeFromLeases(t *testing.T) {
 	cluster := start(t, striped)
 	endpoint, clients := cluster.StartEtcd(bump), []*clientv3.Client{cluster.Client("default"), cluster.Client("events")}
 	began := time.Now()
-	leased(t, clients[0], 1, ttl, "/a")
+	leased(t, clients[0], 1, ttl, "/registry/a")
 	leased(t, clients[1], 2, ttl, events+"ns/a")
 	failing := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if isCount(c) && string(as(c.request, new(pb.RangeRequest)).RangeEnd) != "\x00" { // not the count that finds etcd empty
@@ -151,7 +151,7 @@ func TestAnExportThatIsCalledOffTakesNoTimeFromLeases(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	refuse(t, cluster, "called off", "export", restartAll, "--to", failing, "--cut-over")
+	refuse(t, cluster, "called off", "export", "--to", failing, "--cut-over")
 	for i, client := range clients {
 		left := must(client.TimeToLive(t.Context(), clientv3.LeaseID(i+1)))(t).TTL
 		if passed := time.Since(began).Seconds(); float64(ttl-left) > passed-stall+2 { // a TTL is rounded down

@@ -24,7 +24,7 @@ func loseGrant(t *testing.T, cluster *harness.Cluster, endpoint string) *recordi
 		return c.send(ctx)
 	})
 	ours := cluster.Client("default")
-	leased(t, ours, 1, 600, "/a")
+	leased(t, ours, 1, 600, "/registry/a")
 	refuse(t, cluster, "timed out", "export", "--to", holding)
 	must(ours.Revoke(t.Context(), 1))(t)
 	return &grants
@@ -50,7 +50,7 @@ func TestAnExportThatIsInterruptedInItsGrantsCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
-	leased(t, cluster.Client("default"), 1, 600, "/a")
+	leased(t, cluster.Client("default"), 1, 600, "/registry/a")
 	running := make(chan func(), 1)
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
@@ -64,7 +64,7 @@ func TestAnExportThatIsInterruptedInItsGrantsCanBeRepeated(t *testing.T) {
 	if err := run.Wait(); len(running) > 0 {
 		t.Fatalf("the export granted nothing, and gave %v", err)
 	}
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectLease(t, fresh, 1, 600)
 	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {

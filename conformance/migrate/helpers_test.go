@@ -25,17 +25,19 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 const (
 	events = "/registry/events/"
 	bump   = 2_000_000_000
 
-	restartAll = "--will-restart=/"
+	// object begins a value that a move takes for one of Kubernetes', if its key is under /registry/.
+	object = "k8s\x00"
 )
 
 // Every shard of the tests' layout gets some of these.
-var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/elsewhere/"}
+var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/registry/configmaps/"}
 
 const layout = "shards: [default, leases, events, {name: tenants, prefixes: [/registry/events/ns-1/, /registry/events/ns-7/]}, {name: secrets, prefixes: [/registry/secrets/], stripes: 2}]\n"
 
@@ -103,9 +105,7 @@ func (s store) fill(t *testing.T, objects, size int) {
 		for i := first; i < min(first+100, objects); i++ {
 			value := make([]byte, size)
 			_, _ = random.Read(value) // never fails
-			if prefix == events {
-				copy(value, "k8s\x00")
-			}
+			copy(value, object)
 			ops = append(ops, clientv3.OpPut(fmt.Sprintf("%sns-%d/object-%d", prefix, i%50, i), string(value), options...))
 		}
 		writers.Go(func() error {
@@ -141,7 +141,7 @@ func (s store) churn(t *testing.T, writers int, stops bool) *churn {
 		running.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
 				key := fmt.Sprintf("%sns-%d/writer-%d", prefixes[random.IntN(len(prefixes))], random.IntN(200), writer)
-				op := clientv3.OpPut(key, fmt.Sprint(time.Now(), n))
+				op := clientv3.OpPut(key, fmt.Sprint(object, time.Now(), n))
 				if random.IntN(4) == 0 {
 					op = clientv3.OpDelete(key)
 				}
@@ -153,6 +153,14 @@ func (s store) churn(t *testing.T, writers int, stops bool) *churn {
 		})
 	}
 	return c
+}
+
+func (c *churn) awaitFirst(cluster *harness.Cluster) {
+	cluster.WaitFor("a first write", func(adminapi.Status) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.writes > 0
+	})
 }
 
 func isFenced(err error) bool {

@@ -56,7 +56,7 @@ func TestAnExportsRerunOutlastsAnUnconfirmedFence(t *testing.T) {
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
 	succeed(t, cluster, "export", "--to", endpoint) // a run marks the etcd before it fences
 	for i := range 40 {
-		must(ours.main.Put(t.Context(), fmt.Sprint(prefixes[i%2], i), ""))(t)
+		must(ours.main.Put(t.Context(), fmt.Sprint(prefixes[i%2], i), object))(t)
 	}
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
 	leaveFence(t, cluster, "events", shardapi.Fence{Level: shardapi.NoAccess}, 0)

@@ -17,18 +17,27 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// leased puts keys with a new lease of a chosen ID.
+// leased puts objects with a new lease of a chosen ID.
 func leased(t *testing.T, client *clientv3.Client, id clientv3.LeaseID, ttl int64, keys ...string) {
 	t.Helper()
 	must(clientv3.RetryLeaseClient(client).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: int64(id), TTL: ttl}))(t)
 	for _, key := range keys {
-		must(client.Put(t.Context(), key, "x", clientv3.WithLease(id)))(t)
+		must(client.Put(t.Context(), key, object, clientv3.WithLease(id)))(t)
 	}
+}
+
+// appKeys returns the keys under /registry/app/, with their values and leases.
+func appKeys(t *testing.T, client *clientv3.Client) (keys []string) {
+	for _, kv := range must(client.Get(t.Context(), "/registry/app/", clientv3.WithPrefix()))(t).Kvs {
+		keys = append(keys, fmt.Sprintf("%s=%s on %x", kv.Key, kv.Value, kv.Lease))
+	}
+	return keys
 }
 
 func expectLease(t *testing.T, client *clientv3.Client, id clientv3.LeaseID, ttl int64) {
@@ -49,14 +58,14 @@ func TestAnExportRefusesTwoLeasesWithOneID(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, home, leases := cluster.StartEtcd(bump), cluster.Client("default"), cluster.Client("leases")
-	leased(t, home, 1, 600, "/a")
+	leased(t, home, 1, 600, "/registry/a")
 	leased(t, leases, 1, 600, "/registry/leases/ns/b")
-	if output, err := (command{args: []string{"export", restartAll, "--to", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
+	if output, err := (command{args: []string{"export", "--to", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
 		!strings.Contains(output, "each have a lease 1") || strings.Contains(output, "Fencing") {
 		t.Fatalf("got %v\n%s", err, output)
 	}
 	must(home.Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	expectLease(t, cluster.Dial(nil, endpoint), 1, 600)
 }
 
@@ -64,14 +73,14 @@ func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, 1, 600, "/ends")
-	leased(t, ours, 2, 300, "/grows")
-	leased(t, ours, 3, 600, "/stays")
+	leased(t, ours, 1, 600, "/registry/ends")
+	leased(t, ours, 2, 300, "/registry/grows")
+	leased(t, ours, 3, 600, "/registry/stays")
 	succeed(t, cluster, "export", "--to", endpoint)
 	must(ours.Revoke(t.Context(), 1))(t)
 	must(ours.Revoke(t.Context(), 2))(t)
-	leased(t, ours, 2, 3600, "/grows")
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	leased(t, ours, 2, 3600, "/registry/grows")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	expectLease(t, fresh, 2, 3600)
@@ -91,20 +100,20 @@ func TestAnExportRefusesAnEtcdThatMayStillRunARevoke(t *testing.T) {
 				}
 				return c.send(ctx)
 			})
-			leased(t, ours, 1, 300, "/a")
-			leased(t, ours, 2, 600, "/b")
+			leased(t, ours, 1, 300, "/registry/a")
+			leased(t, ours, 2, 600, "/registry/b")
 			succeed(t, cluster, "export", "--to", endpoint)
 			if must(ours.Revoke(t.Context(), 1))(t); regranted {
-				leased(t, ours, 1, 600, "/a")
+				leased(t, ours, 1, 600, "/registry/a")
 			}
-			refuse(t, cluster, "timed out", "export", restartAll, "--to", holding, "--cut-over")
+			refuse(t, cluster, "timed out", "export", "--to", holding, "--cut-over")
 			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint)
-			refuse(t, cluster, "export to a new, empty etcd", "export", restartAll, "--to", endpoint, "--cut-over")
+			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint, "--cut-over")
 			if !single(cluster.Client("")).writable(t) {
 				t.Error("the refusal left the cluster fenced")
 			}
 			endpoint = cluster.StartEtcd(bump)
-			succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 			expectLease(t, cluster.Dial(nil, endpoint), 2, 600)
 		})
 	}
@@ -114,7 +123,7 @@ func TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, 1, 600, "/a")
+	leased(t, ours, 1, 600, "/registry/a")
 	succeed(t, cluster, "export", "--to", endpoint)
 	must(ours.Revoke(t.Context(), 1))(t)
 	running := make(chan func(), 1)
@@ -127,12 +136,12 @@ func TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated(t *testing.T) {
 		}
 		return reply, err
 	})
-	run := cluster.Spawn(cluster.Executable, "export", restartAll, "--to", link, "--cut-over", "--dir", cluster.Dir)
+	run := cluster.Spawn(cluster.Executable, "export", "--to", link, "--cut-over", "--dir", cluster.Dir)
 	running <- func() { run.Signal(syscall.SIGINT) }
 	if err := run.Wait(); !revoked.Load() {
 		t.Fatalf("the export revoked nothing, and gave %v", err)
 	}
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
@@ -193,7 +202,7 @@ func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
 	target := cluster.Dial(nil, endpoint)
-	leased(t, cluster.Client("default"), 1, 600, "/a")
+	leased(t, cluster.Client("default"), 1, 600, "/registry/a")
 	succeed(t, cluster, "export", "--to", endpoint)
 	var lapsed atomic.Bool
 	member := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
@@ -207,11 +216,11 @@ func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
 		}
 		return reply, err
 	})
-	if succeed(t, cluster, "export", restartAll, "--to", member, "--cut-over"); !lapsed.Load() {
+	if succeed(t, cluster, "export", "--to", member, "--cut-over"); !lapsed.Load() {
 		t.Fatal("the export did not meet the earlier run's lease")
 	}
 	expectLease(t, target, 1, 600)
-	if kvs := must(target.Get(t.Context(), "/a"))(t).Kvs; len(kvs) != 1 || kvs[0].Lease != 1 {
+	if kvs := must(target.Get(t.Context(), "/registry/a"))(t).Kvs; len(kvs) != 1 || kvs[0].Lease != 1 {
 		t.Errorf("the lease's key is %v", kvs)
 	}
 }
@@ -220,9 +229,9 @@ func TestAnExportRevokesEndedLeasesAheadOfItsFreeze(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, 1, 300, "/comes-back")
-	leased(t, ours, 2, 300, "/ends")
-	leased(t, ours, 3, 300, "/stays")
+	leased(t, ours, 1, 300, "/registry/comes-back")
+	leased(t, ours, 2, 300, "/registry/ends")
+	leased(t, ours, 3, 300, "/registry/stays")
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		switch {
 		case c.is("LeaseGrant"):
@@ -232,11 +241,11 @@ func TestAnExportRevokesEndedLeasesAheadOfItsFreeze(t *testing.T) {
 		case c.is("LeaseRevoke") && !single(cluster.Client("")).writable(t):
 			t.Error("a lease that ended during the copy was revoked in the freeze")
 		case c.is("LeaseRevoke") && as(c.request, new(pb.LeaseRevokeRequest)).ID == 1:
-			leased(t, ours, 1, 600, "/comes-back")
+			leased(t, ours, 1, 600, "/registry/comes-back")
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectLease(t, fresh, 1, 600)
 	expectEnded(t, fresh, 2)
@@ -249,7 +258,7 @@ func TestAnExportKeepsMoreLeasesAliveThanOneStreamCould(t *testing.T) {
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
 	for id := range clientv3.LeaseID(leases) {
-		leased(t, ours, id+1, ttl, fmt.Sprint("/sessions/", id))
+		leased(t, ours, id+1, ttl, fmt.Sprint("/registry/sessions/", id))
 		must(ours.KeepAlive(t.Context(), id+1))(t)
 	}
 	var granted, stalled atomic.Bool
@@ -270,28 +279,28 @@ func TestAnExportRevokesWhatEndsAfterItsLastCopyAheadOfItsFreeze(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, 1, 300, "/app/changes-lease")
-	leased(t, ours, 2, 300, "/app/ends")
-	leased(t, ours, 3, 300, "/app/stays")
+	leased(t, ours, 1, 300, "/registry/app/changes-lease")
+	leased(t, ours, 2, 300, "/registry/app/ends")
+	leased(t, ours, 3, 300, "/registry/app/stays")
 	leased(t, ours, 4, 300)
 	var want atomic.Value
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		switch {
 		case c.is("LeaseGrant") && as(c.request, new(pb.LeaseGrantRequest)).ID == 4: // with no key, it is granted once the copy is verified
-			must(ours.Put(ctx, "/app/changes-lease", "", clientv3.WithLease(3)))(t)
+			must(ours.Put(ctx, "/registry/app/changes-lease", object, clientv3.WithLease(3)))(t)
 			must(ours.Revoke(ctx, 1))(t)
 			must(ours.Revoke(ctx, 2))(t)
-			want.Store(historyOf(t, ours, "/app/"))
+			want.Store(appKeys(t, ours))
 		case c.is("LeaseRevoke") && !single(cluster.Client("")).writable(t):
 			t.Error("a lease that ended before the last round was revoked in the freeze")
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	expectEnded(t, fresh, 2)
-	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
+	if got := appKeys(t, fresh); !slices.Equal(got, want.Load().([]string)) {
 		t.Errorf("the export gave %q, want %q", got, want.Load())
 	}
 }
@@ -303,18 +312,18 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
 	grantAll := func() {
 		for id := range clientv3.LeaseID(leases) {
-			leased(t, ours, id+1, ttl, fmt.Sprint("/app/session-", id))
+			leased(t, ours, id+1, ttl, fmt.Sprint("/registry/app/session-", id))
 		}
 	}
 	grantAll()
 	for id := range clientv3.LeaseID(leases) {
-		must(ours.Put(t.Context(), fmt.Sprint("/app/outlives-", id), "", clientv3.WithLease(id+1)))(t)
+		must(ours.Put(t.Context(), fmt.Sprint("/registry/app/outlives-", id), object, clientv3.WithLease(id+1)))(t)
 	}
 	var ended atomic.Bool
 	var want atomic.Value
 	end := func() {
 		for id := range clientv3.LeaseID(leases) {
-			must(ours.Put(t.Context(), fmt.Sprint("/app/outlives-", id), ""))(t)
+			must(ours.Put(t.Context(), fmt.Sprint("/registry/app/outlives-", id), object))(t)
 			must(ours.Revoke(t.Context(), id+1))(t)
 		}
 		ended.Store(true)
@@ -324,11 +333,11 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 		if c.is("LeaseGrant") {
 			ending.Do(end)
 		} else if writesKeys(c) && ended.Load() {
-			comingBack.Do(func() { grantAll(); want.Store(historyOf(t, ours, "/app/")) })
+			comingBack.Do(func() { grantAll(); want.Store(appKeys(t, ours)) })
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	for id := range clientv3.LeaseID(leases) {
 		expectLease(t, fresh, id+1, ttl)
@@ -336,88 +345,44 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 	if listed := must(fresh.Leases(t.Context()))(t).Leases; len(listed) != leases {
 		t.Errorf("etcd has %d leases, want %d", len(listed), leases)
 	}
-	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
+	if got := appKeys(t, fresh); !slices.Equal(got, want.Load().([]string)) {
 		t.Errorf("the export gave %q, want %q", got, want.Load())
 	}
 }
 
-func TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL(t *testing.T) {
+// etcd can change a TTL only by a revoke, which deletes keys. The next run does that before it compares them.
+func TestAnExportIsRepeatedIfALeaseIDComesBackWithAnotherTTL(t *testing.T) {
 	t.Parallel()
-	// The ID comes back as the export grants a lease in etcd.
-	for name, c := range map[string]struct {
-		granting   int64
-		key, value string
-	}{
-		"in the copy":      {1, "/app/session", "x"},
-		"before the fence": {2, "/app/session", "x"},
-		"with an object":   {2, "/registry/events/ns/a", "k8s\x00"},
-	} {
+	for name, granting := range map[string]int64{"in the copy": 1, "before the fence": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := start(t, small)
 			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-			leased(t, ours, 1, 300, "/app/outlives", "/app/session", "/app/ends")
+			leased(t, ours, 1, 300, "/registry/app/outlives", "/registry/app/session", "/registry/app/ends")
 			leased(t, ours, 2, 300) // with no key, it is granted after the copy
-			must(ours.Put(t.Context(), "/app/newer", ""))(t)
 			var comingBack sync.Once
-			var want atomic.Value
 			link := relay(t, cluster, endpoint, func(ctx context.Context, call etcdCall) (proto.Message, error) {
-				if call.is("LeaseGrant") && as(call.request, new(pb.LeaseGrantRequest)).ID == c.granting {
+				if call.is("LeaseGrant") && as(call.request, new(pb.LeaseGrantRequest)).ID == granting {
 					comingBack.Do(func() {
-						must(ours.Put(t.Context(), "/app/outlives", ""))(t)
+						must(ours.Put(t.Context(), "/registry/app/outlives", object))(t)
 						must(ours.Revoke(t.Context(), 1))(t)
-						leased(t, ours, 1, 600)
-						must(ours.Put(t.Context(), c.key, c.value, clientv3.WithLease(1)))(t)
-						must(ours.Put(t.Context(), "/app/newest", ""))(t)
-						want.Store(historyOf(t, ours, "/app/"))
+						leased(t, ours, 1, 600, "/registry/app/session")
 					})
 				}
 				return call.send(ctx)
 			})
-			succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
+			refuse(t, cluster, "lease 1 has another TTL", "export", "--to", link, "--cut-over")
+			want := appKeys(t, ours)
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 			fresh := cluster.Dial(nil, endpoint)
 			expectLease(t, fresh, 1, 600)
-			if kvs := must(fresh.Get(t.Context(), c.key))(t).Kvs; len(kvs) != 1 || string(kvs[0].Value) != c.value || kvs[0].Lease != 1 {
-				t.Errorf("etcd has %v", kvs)
-			}
 			if listed := must(fresh.Leases(t.Context()))(t).Leases; len(listed) != 2 {
 				t.Errorf("etcd has the leases %v, want 1 and 2", listed)
 			}
-			if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
-				t.Errorf("the export gave %q, want %q", got, want.Load())
+			if got := appKeys(t, fresh); !slices.Equal(got, want) {
+				t.Errorf("the export gave %q, want %q", got, want)
 			}
 		})
-	}
-}
-
-// The survivor of two leases with one ID also has another TTL than etcd's, but its keys have had their turns.
-func TestAnExportChangesNoTTLAtTheCostOfAKeysTurn(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	endpoint, prefixOf := cluster.StartEtcd(bump), map[int64]string{300: "/app/", 600: "/registry/leases/ns/"}
-	shardOf := map[int64]*clientv3.Client{300: cluster.Client("default"), 600: cluster.Client("leases")}
-	for ttl, ours := range shardOf {
-		leased(t, ours, 1, ttl, prefixOf[ttl]+"older")
-		must(ours.Put(t.Context(), prefixOf[ttl]+"newer", ""))(t)
-	}
-	var copied atomic.Int64
-	var ending sync.Once
-	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if c.is("LeaseGrant") {
-			copied.CompareAndSwap(0, as(c.request, new(pb.LeaseGrantRequest)).TTL)
-		} else if writesKeys(c) && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_delete_range") { // the ordering begins so
-			ending.Do(func() { must(shardOf[copied.Load()].Revoke(t.Context(), 1))(t) })
-		}
-		return c.send(ctx)
-	})
-	refuse(t, cluster, "lease 1 has another TTL", "export", restartAll, "--to", link, "--cut-over")
-	survivor := 900 - copied.Load()
-	want := historyOf(t, shardOf[survivor], prefixOf[survivor])
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
-	fresh := cluster.Dial(nil, endpoint)
-	expectLease(t, fresh, 1, survivor)
-	if got := historyOf(t, fresh, prefixOf[survivor]); !slices.Equal(got, want) {
-		t.Errorf("the export gave %q, want %q", got, want)
 	}
 }
 
@@ -427,7 +392,7 @@ func TestAnExportKeepsLeasesAliveThoughAMemberDoesNotAnswer(t *testing.T) {
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
 	for id := range clientv3.LeaseID(leases) {
-		leased(t, ours, id+1, ttl, fmt.Sprint("/sessions/", id))
+		leased(t, ours, id+1, ttl, fmt.Sprint("/registry/sessions/", id))
 		must(ours.KeepAlive(t.Context(), id+1))(t)
 	}
 	var granted, stalled atomic.Bool
@@ -450,7 +415,8 @@ func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
-	leased(t, old, 1, 600, "/lock", "/registry/leases/ns/no-object")
+	leased(t, old, 1, 600, "/lock")
+	must(old.Put(t.Context(), "/registry/leases/ns/no-object", "x", clientv3.WithLease(1)))(t)
 	leased(t, old, 2, 600)
 	succeed(t, cluster, "import", noResources, "--from", endpoint, "--cut-over")
 	time.Sleep(2 * time.Second)
@@ -464,10 +430,24 @@ func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
 
 func TestAnExportRevivesNoLeaseThatHasEndedInOnlyOneShard(t *testing.T) {
 	t.Parallel()
+	expectNoLeaseRevived(t, func(cluster *harness.Cluster) string {
+		endpoint := cluster.StartEtcd(bump)
+		succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+		return endpoint
+	})
+}
+
+func TestASnapshotRevivesNoLeaseThatHasEndedInOnlyOneShard(t *testing.T) {
+	t.Parallel()
+	expectNoLeaseRevived(t, func(cluster *harness.Cluster) string { return cluster.RestoreEtcd(exportSnapshot(t, cluster)) })
+}
+
+// expectNoLeaseRevived is given a way to export, which returns the etcd's endpoint.
+func expectNoLeaseRevived(t *testing.T, export func(*harness.Cluster) string) {
 	const outlasted, grantedAgain, prefix = 1, 2, "/registry/leases/ns/"
 	cluster := start(t, small)
-	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
-	leased(t, ours, outlasted, 600, "/lock", prefix+"lock")
+	ours := cluster.Client("")
+	leased(t, ours, outlasted, 600, "/registry/lock", prefix+"lock")
 	leased(t, ours, grantedAgain, 600, prefix+"old")
 
 	// These steps leave what expiry does while the other shard is down, and its clock stands still.
@@ -478,10 +458,9 @@ func TestAnExportRevivesNoLeaseThatHasEndedInOnlyOneShard(t *testing.T) {
 	must(holder.Do(t.Context(), shardapi.OpPartEnd, shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: outlasted, Number: shardapi.FirstPartNumber}}.Append(nil)))(t)
 	must(home.Do(t.Context(), shardapi.OpLeaseRevoke, must(proto.Marshal(&pb.LeaseRevokeRequest{ID: grantedAgain}))(t)))(t)
 	must(home.Do(t.Context(), shardapi.OpLeaseForget, shardapi.LeasePart{ID: grantedAgain, Number: shardapi.FirstPartNumber + 1, Shard: "leases"}.Append(nil)))(t)
-	leased(t, ours, grantedAgain, 300, "/new")
+	leased(t, ours, grantedAgain, 300, "/registry/new")
 
-	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
-	fresh := cluster.Dial(nil, endpoint)
+	fresh := cluster.Dial(nil, export(cluster))
 	expectEnded(t, fresh, outlasted)
 	expectLease(t, fresh, grantedAgain, 300)
 }
@@ -494,7 +473,7 @@ func TestAnExportMissesNoExpiryThatComesDuringIt(t *testing.T) {
 			t.Parallel()
 			cluster := start(t, small)
 			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
-			leased(t, ours, id, 600, "/lock", key)
+			leased(t, ours, id, 600, "/registry/lock", key)
 			leased(t, ours, keyless, 600)
 			layout := must(host.OpenDir(cluster.Dir))(t).Cluster
 			home, holder := livecopy.Connect(layout, layout.Default(), nil), livecopy.Connect(layout, layout.Shard("leases"), nil)
@@ -508,7 +487,7 @@ func TestAnExportMissesNoExpiryThatComesDuringIt(t *testing.T) {
 				}
 				must(home.Do(t.Context(), shardapi.OpLeaseRevoke, must(proto.Marshal(&pb.LeaseRevokeRequest{ID: id}))(t)))(t)
 				must(home.Do(t.Context(), shardapi.OpLeaseForget, part.Append(nil)))(t)
-				leased(t, ours, id, 600, "/new")
+				leased(t, ours, id, 600, "/registry/new")
 			})
 			link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 				if c.is("LeaseGrant") && as(c.request, new(pb.LeaseGrantRequest)).ID == keyless { // which comes once the copy is verified
@@ -516,7 +495,7 @@ func TestAnExportMissesNoExpiryThatComesDuringIt(t *testing.T) {
 				}
 				return c.send(ctx)
 			})
-			export := []string{"export", restartAll, "--to", link, "--cut-over"}
+			export := []string{"export", "--to", link, "--cut-over"}
 			if grantedAgain {
 				refuse(t, cluster, "a part of an earlier lease", export...)
 			}
@@ -527,7 +506,7 @@ func TestAnExportMissesNoExpiryThatComesDuringIt(t *testing.T) {
 			} else {
 				expectEnded(t, fresh, id)
 			}
-			for _, key := range []string{"/lock", key} {
+			for _, key := range []string{"/registry/lock", key} {
 				if must(fresh.Get(t.Context(), key))(t).Count > 0 {
 					t.Errorf("%s has outlived its lease", key)
 				}

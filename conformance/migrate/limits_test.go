@@ -39,14 +39,14 @@ func TestAnExportStopsAtAnotherFence(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, planned := cluster.StartEtcd(bump), must(host.OpenDir(cluster.Dir))(t).Cluster
-	must(cluster.Client("").Put(t.Context(), "/a", "x"))(t)
+	must(cluster.Client("").Put(t.Context(), "/registry/a", object))(t)
 	home := shardclient.ForCommand(planned, planned.Default(), nil)
 	defer home.Close()
 	var split sync.Once
 	beside := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("Txn") {
 			split.Do(func() {
-				fence := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("/a"), End: []byte("/b")}, Level: shardapi.NoAccess}
+				fence := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("/registry/a"), End: []byte("/registry/b")}, Level: shardapi.NoAccess}
 				if reply := home.Do(ctx, shardapi.OpFence, fence.Append(nil), admission.Ticket{Level: admission.Normal, Cost: 1}); reply.Code != shardapi.OK {
 					t.Errorf("the fence got code %d", reply.Code)
 				}
@@ -63,13 +63,13 @@ func TestAnExportRenewsInItsFreezeOnlyWhatClientsHaveRenewed(t *testing.T) {
 	const ttl, idle, busy = 3600, 1, 2
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, idle, ttl, "/idle")
-	leased(t, ours, busy, ttl, "/busy")
+	leased(t, ours, idle, ttl, "/registry/idle")
+	leased(t, ours, busy, ttl, "/registry/busy")
 	time.Sleep(3 * time.Second)
 	var renewed time.Time
 	var copying sync.Once
 	slow := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if c.is("Txn") && strings.Contains(string(must(proto.Marshal(c.request))(t)), "/busy") {
+		if c.is("Txn") && strings.Contains(string(must(proto.Marshal(c.request))(t)), "/registry/busy") {
 			copying.Do(func() { // both have been granted in etcd
 				time.Sleep(10 * time.Second)
 				renewed = time.Now()
@@ -78,7 +78,7 @@ func TestAnExportRenewsInItsFreezeOnlyWhatClientsHaveRenewed(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", restartAll, "--to", slow, "--cut-over")
+	succeed(t, cluster, "export", "--to", slow, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	used := func(id clientv3.LeaseID) time.Duration {
 		return time.Duration(ttl-must(fresh.TimeToLive(t.Context(), id))(t).TTL) * time.Second // rounded up

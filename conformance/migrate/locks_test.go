@@ -8,16 +8,18 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/shardapi"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // queueUp puts a lease in a lock's line, as clientv3 and the Lock service do.
@@ -43,8 +45,8 @@ func lineOf(t *testing.T, client *clientv3.Client, name string) (line []string) 
 func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, layout)
-	oldAt, freshAt := cluster.StartEtcd(0), cluster.StartEtcd(bump)
-	old, ours, fresh := cluster.Dial(nil, oldAt), cluster.Client(""), cluster.Dial(nil, freshAt)
+	oldAt := cluster.StartEtcd(0)
+	old, ours := cluster.Dial(nil, oldAt), cluster.Client("")
 	names := []string{"/still", "/nested", "/rejoined", "/late", "/registry/secrets/striped"}
 	lines := func(client *clientv3.Client) (all []string) {
 		for _, name := range names {
@@ -63,33 +65,13 @@ func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 		t.Fatalf("the import gave %q, want %q", got, want)
 	}
 
-	succeed(t, cluster, "export", "--to", freshAt)
-	queueUp(t, ours, "/rejoined", 3) // which changes neither its value nor its lease
-	var mu sync.Mutex
-	want := lines(ours)
-	late := sync.OnceFunc(func() {
-		for _, id := range []clientv3.LeaseID{4, 2, 3} {
-			queueUp(t, ours, "/late", id)
-		}
-		queueUp(t, ours, "/rejoined", 1)
-		must(ours.Delete(t.Context(), "/rejoined/2"))(t)
-		mu.Lock()
-		defer mu.Unlock()
-		want = lines(ours)
-	})
-	// The passes find nothing to write, so these changes come after them, and are applied as the cutover nears.
-	link := relay(t, cluster, freshAt, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "/rejoined/") {
-			late()
-		}
-		return c.send(ctx)
-	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over", "--will-restart", "/")
-	mu.Lock()
-	defer mu.Unlock()
-	if len(lineOf(t, fresh, "/late")) == 0 {
-		t.Error("no line changed during the export")
+	for _, id := range []clientv3.LeaseID{4, 2, 3} {
+		queueUp(t, ours, "/late", id)
 	}
+	queueUp(t, ours, "/rejoined", 3) // which changes neither its value nor its lease
+	must(ours.Delete(t.Context(), "/rejoined/2"))(t)
+	want := lines(ours)
+	fresh := cluster.Dial(nil, cluster.RestoreEtcd(exportSnapshot(t, cluster)))
 	if got := lines(fresh); !slices.Equal(got, want) {
 		t.Errorf("the export gave %q, want %q", got, want)
 	}
@@ -142,7 +124,7 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		waiter := must(concurrency.NewSession(stalled, concurrency.WithTTL(600)))(t)
 		var once sync.Once // OnceFunc would turn a Fatal into a panic
 		stall := func() {
-			refuse(t, cluster, `such as ["`+name+"/", exporting...)
+			refuse(t, cluster, `the key "`+name+"/", exporting...)
 			must(0, waiter.Close())(t)
 			_ = stalled.Close() // which ends the wait
 		}
@@ -153,7 +135,7 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		must(0, holder.Close())(t)
 	}
 
-	// One that comes after the copy is found in the freeze.
+	// One that comes after the copy is found too.
 	leased(t, ours, 1, 600)
 	late := sync.OnceFunc(func() { queueUp(t, ours, "/lock", 1) })
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
@@ -162,12 +144,14 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	refuse(t, cluster, "called off, and the source is as it was: 1 leased keys", "export", "--to", link, "--cut-over")
-	refuse(t, cluster, `such as ["/lock/1"]`, append(exporting, "--will-restart", "/election/")...)
-	want := lineOf(t, ours, "/lock")
-	succeed(t, cluster, append(exporting, "--will-restart", "/lock/")...)
-	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); !slices.Equal(got, want) || len(got) != 1 {
-		t.Errorf("the lock's line is %q, want %q", got, want)
+	refuse(t, cluster, `the key "/lock/1"`, "export", "--to", link, "--cut-over")
+	if output := succeed(t, cluster, "export", "--to", endpoint); !strings.Contains(output, "--snapshot") {
+		t.Errorf("a run that only copies gave no warning:\n%s", output)
+	}
+	must(ours.Delete(t.Context(), "/lock/1"))(t)
+	succeed(t, cluster, exporting...)
+	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); len(got) > 0 {
+		t.Errorf("the lock's line is %q", got)
 	}
 }
 
@@ -183,19 +167,11 @@ func TestAnExportDoesNotFinishACutoverPastAWaiter(t *testing.T) {
 		queueUp(t, ours, "/lock", id+1)
 	}
 	want := lineOf(t, ours, "/lock")
-	refuse(t, cluster, `such as ["/lock/1" "/lock/2"]`, "export", "--to", endpoint, "--cut-over")
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over", "--will-restart", "/lock/")
-	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); !slices.Equal(got, want) {
+	refuse(t, cluster, `the key "/lock/1"`, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "reopen")
+	if got := lineOf(t, cluster.Dial(nil, cluster.RestoreEtcd(exportSnapshot(t, cluster))), "/lock"); !slices.Equal(got, want) {
 		t.Errorf("the lock's line is %q, want %q", got, want)
 	}
-}
-
-// A script passes a variable that was never set.
-func TestAnEmptyPrefixLetsNoExportPassAWaiter(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	leased(t, cluster.Client(""), 1, 600, "/lock/1")
-	refuse(t, cluster, "empty prefix", "export", "--to", cluster.StartEtcd(bump), "--cut-over", "--will-restart=")
 }
 
 // A lock's keys need no lease. The waiter asks for keys that are older than its own, as clientv3's mutex does.
@@ -211,14 +187,114 @@ func TestAnExportDoesNotCutOverPastAWaiterWithNoLease(t *testing.T) {
 	if !waits(ours) {
 		t.Fatal("the waiter passes the holder before the export")
 	}
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-	exported := cluster.Dial(nil, endpoint)
+	refuse(t, cluster, "--snapshot", "export", "--to", endpoint, "--cut-over")
+	exported := cluster.Dial(nil, cluster.RestoreEtcd(exportSnapshot(t, cluster)))
 	if line := lineOf(t, exported, "/lock"); len(line) != 2 {
 		t.Fatalf("the lock's line is %q", line)
 	}
-	var passed error
 	if !waits(exported) {
-		passed = errors.New("the lock has two holders")
+		t.Error("the lock has two holders")
 	}
-	knownbug.Shows(t, "after an export, a waiter that was not restarted can pass a lock's holder", passed)
+}
+
+// A redirectedKV sends its Gets to etcd, once that runs. So a waiter stalls between its first two calls, and wakes there.
+type redirectedKV struct {
+	clientv3.KV
+	etcd func() *clientv3.Client
+}
+
+func (r redirectedKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	return r.etcd().Get(ctx, key, options...)
+}
+
+// A redirectedWatcher watches in etcd, and tells each time that a waiter begins to wait there.
+type redirectedWatcher struct {
+	clientv3.Watcher
+	etcd    func() *clientv3.Client
+	waiting chan struct{}
+}
+
+func (r redirectedWatcher) Watch(ctx context.Context, key string, options ...clientv3.OpOption) clientv3.WatchChan {
+	r.waiting <- struct{}{}
+	return r.etcd().Watch(ctx, key, options...)
+}
+
+func TestWaitersThatAreRedirectedToARestoredSnapshotGetTheLockInTurn(t *testing.T) {
+	t.Parallel()
+	const name = "/lock"
+	cluster := start(t, small)
+	ours, ids := cluster.Client(""), []clientv3.LeaseID{3, 4, 1, 2} // in the order of the line, which is not that of the keys
+	var fresh *clientv3.Client
+	restored := make(chan struct{})
+	etcd := func() *clientv3.Client { <-restored; return fresh }
+	waiting, holders := make(chan struct{}, 100), make(chan clientv3.LeaseID, len(ids))
+	for i, id := range ids {
+		leased(t, ours, id, 600)
+		client := cluster.Client("")
+		client.KV, client.Watcher = redirectedKV{client.KV, etcd}, redirectedWatcher{client.Watcher, etcd, waiting}
+		session := must(concurrency.NewSession(client, concurrency.WithLease(id)))(t)
+		defer session.Orphan()
+		go func() {
+			if concurrency.NewMutex(session, name).Lock(t.Context()) == nil {
+				holders <- id
+			}
+		}()
+		cluster.WaitFor("the next in line", func(adminapi.Status) bool { return len(lineOf(t, ours, name)) == i+1 })
+	}
+	fresh = cluster.Dial(nil, cluster.RestoreEtcd(exportSnapshot(t, cluster)))
+	close(restored)
+	cluster.WaitFor("all but the holder to wait in etcd", func(adminapi.Status) bool { return len(waiting) == len(ids)-1 })
+	for _, id := range ids {
+		select {
+		case holder := <-holders:
+			if holder != id || len(holders) > 0 {
+				t.Fatalf("lease %d and %d more got the lock in the turn of %d", holder, len(holders), id)
+			}
+		case <-time.After(harness.Patience):
+			t.Fatalf("lease %d never got the lock", id)
+		}
+		must(fresh.Revoke(t.Context(), id))(t)
+	}
+}
+
+func TestAnExportEndsTheWaitForALockAndTellsOfNoLease(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, layout)
+			ours := cluster.Client("pods")
+			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+			defer cancel()
+			for id := range clientv3.LeaseID(3) {
+				leased(t, ours, id+1, 600)
+			}
+			queueUp(t, ours, pod, 1)
+			session := must(concurrency.NewSession(ours, concurrency.WithLease(2)))(t)
+			defer session.Orphan()
+			ended, waiters := make(chan error, 2), 1
+			if name == "whole" { // clientv3's own lock needs a Txn across stripes
+				waiters++
+				go func() { ended <- concurrency.NewMutex(session, pod).Lock(ctx) }()
+			}
+			go func() {
+				_, err := v3lockpb.NewLockClient(ours.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte(pod), Lease: 3})
+				ended <- err
+			}()
+			cluster.WaitFor("the waiters", func(adminapi.Status) bool { return len(lineOf(t, ours, pod)) == 1+waiters })
+			exportSnapshot(t, cluster)
+			for range waiters {
+				if err := <-ended; err == nil || ctx.Err() != nil {
+					t.Errorf("a waiter got %v", err)
+				}
+			}
+			ctx = t.Context()
+			_, plain := ours.TimeToLive(ctx, 1)
+			_, withKeys := ours.TimeToLive(ctx, 1, clientv3.WithAttachedKeys())
+			_, listed := ours.Leases(ctx)
+			if !isFenced(plain) || !isFenced(withKeys) || !isFenced(listed) {
+				t.Errorf("TimeToLive gives %v, with keys %v, and Leases %v", plain, withKeys, listed)
+			}
+		})
+	}
 }

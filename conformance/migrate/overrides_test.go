@@ -47,8 +47,8 @@ func TestWhatAnExportWithAnOverrideMakesCanBeImported(t *testing.T) {
 	leased(t, ours, 1, 600, events+"ns/a")
 	leased(t, ours, 2, 600) // which the first run grants in the main etcd
 	succeed(t, cluster, "export", "--to", main, "--override", override)
-	must(ours.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(2)))(t)
-	succeed(t, cluster, "export", restartAll, "--to", main, "--override", override, "--cut-over")
+	must(ours.Put(t.Context(), events+"ns/b", object, clientv3.WithLease(2)))(t)
+	succeed(t, cluster, "export", "--to", main, "--override", override, "--cut-over")
 	second := harness.Start(t, harness.Options{Config: "shards: [events]"})
 	succeed(t, second, "import", noResources, "--from", main, "--override", override, "--cut-over")
 	expectLease(t, second.Client("events"), 1, 600)
@@ -111,12 +111,12 @@ func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
 			comingBack.Do(func() {
 				must(ours.Revoke(t.Context(), 1))(t)
 				leased(t, ours, 1, 600)
-				must(ours.Put(t.Context(), events+"ns/c", "x", clientv3.WithLease(3)))(t)
+				must(ours.Put(t.Context(), events+"ns/c", object, clientv3.WithLease(3)))(t)
 			})
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", restartAll, "--to", link, "--override", events+"="+other, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--override", events+"="+other, "--cut-over")
 	inMain, inOther := cluster.Dial(nil, main), cluster.Dial(nil, other)
 	if ttl := must(inMain.TimeToLive(t.Context(), 1))(t).GrantedTTL; ttl != 600 {
 		t.Errorf("in the main etcd, the lease with no key has a TTL of %d, want 600", ttl)

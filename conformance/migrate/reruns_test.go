@@ -136,7 +136,7 @@ func TestAnExportIsNotFinishedByAnotherEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	target, other := cluster.StartEtcd(bump), cluster.StartEtcd(bump)
-	must(cluster.Client("").Put(t.Context(), "/a", "x"))(t)
+	must(cluster.Client("").Put(t.Context(), "/registry/a", object))(t)
 	succeed(t, cluster, "export", "--to", target, "--cut-over")
 	refuse(t, cluster, "keyspace reopen", "export", "--to", other, "--cut-over") // it would issue the target's revisions again
 	must(cluster.Dial(nil, other).Put(t.Context(), "/unrelated", "x"))(t)
@@ -170,18 +170,18 @@ func TestARepeatedExportLeavesAnEtcdThatItsClientsHaveEmptied(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
 	fresh := cluster.Dial(nil, endpoint)
-	must(cluster.Client("").Put(t.Context(), "/job", "x"))(t)
+	must(cluster.Client("").Put(t.Context(), "/registry/job", object))(t)
 	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-	drained := must(fresh.Delete(t.Context(), "/job"))(t).Header.Revision
+	drained := must(fresh.Delete(t.Context(), "/registry/job"))(t).Header.Revision
 	leased(t, fresh, 1, 600)
 	for _, flags := range [][]string{nil, {"--cut-over"}} {
 		output := succeed(t, cluster, append([]string{"export", "--to", endpoint}, flags...)...)
-		if now := must(fresh.Get(t.Context(), "/job"))(t); now.Header.Revision != drained || !strings.Contains(output, "Nothing was copied") {
+		if now := must(fresh.Get(t.Context(), "/registry/job"))(t); now.Header.Revision != drained || !strings.Contains(output, "Nothing was copied") {
 			t.Fatalf("etcd went from revision %d to %d, and has %v:\n%s", drained, now.Header.Revision, now.Kvs, output)
 		}
 	}
 	must(fresh.KeepAliveOnce(t.Context(), 1))(t)
-	expectExportAfterReopen(t, cluster, "/job")
+	expectExportAfterReopen(t, cluster, "/registry/job")
 }
 
 func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
@@ -190,10 +190,10 @@ func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
 	endpoint := cluster.StartEtcd(bump)
 	fresh := cluster.Dial(nil, endpoint)
 	// What an earlier release's cutover leaves, once every shard but the default one has been opened again.
-	must(cluster.Client("").Put(t.Context(), "/job", "x"))(t)
-	must(fresh.Put(t.Context(), "/job", "x"))(t)
+	must(cluster.Client("").Put(t.Context(), "/registry/job", object))(t)
+	must(fresh.Put(t.Context(), "/registry/job", "x"))(t)
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
-	drained := must(fresh.Delete(t.Context(), "/job"))(t).Header.Revision
+	drained := must(fresh.Delete(t.Context(), "/registry/job"))(t).Header.Revision
 	leased(t, fresh, 1, 600)
 
 	for _, flags := range [][]string{nil, {"--cut-over"}} {
@@ -203,7 +203,7 @@ func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
 		}
 	}
 	must(fresh.KeepAliveOnce(t.Context(), 1))(t)
-	expectExportAfterReopen(t, cluster, "/job")
+	expectExportAfterReopen(t, cluster, "/registry/job")
 }
 
 // expectExportAfterReopen takes the way on for those who want the old keys.

@@ -94,12 +94,12 @@ func TestReopenGoesPastEtcdsRevisions(t *testing.T) {
 			t.Parallel()
 			cluster := start(t, podLayouts[name])
 			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
-			must(ours.Put(t.Context(), pod, "x"))(t)
+			must(ours.Put(t.Context(), pod, object))(t)
 			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 			seen := must(cluster.Dial(nil, endpoint).Put(t.Context(), pod, "y"))(t).Header.Revision
 			succeed(t, cluster, "reopen")
 			now := must(ours.Get(t.Context(), pod))(t)
-			if now.Header.Revision <= seen || string(now.Kvs[0].Value) != "x" {
+			if now.Header.Revision <= seen || string(now.Kvs[0].Value) != object {
 				t.Fatalf("a client has seen revision %d, and the cluster has %v at %d", seen, now.Kvs, now.Header.Revision)
 			}
 			if heard := firstHeard(t, ours, seen+1); heard.CompactRevision == 0 {

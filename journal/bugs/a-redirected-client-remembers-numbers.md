@@ -90,3 +90,7 @@ Each was tried against a real cluster and etcd 3.7.4. None is in the product, an
 
 The snapshot cannot mend `export --to`, whose etcd runs before the last key is created. It would be another procedure, in which the freeze lasts until the operator has restored and started every member.
 The wrong answer goes only if `--to` then refuses all keys but Kubernetes', which breaks the exports that the released manual describes. So it is a change for a release that may do that.
+
+## Closed
+
+That change is made: see [other keys go back through a snapshot](../back-to-etcd-by-snapshot.md). The ordering, the versions and `--will-restart` are deleted.

@@ -52,12 +52,8 @@ type Copier struct {
 	Vet func(*KeyValue) error
 	// Note, unless it is nil, is shown each key and deletion, from many goroutines. After a CatchUp, the last for a key is what the target has.
 	Note func(*KeyValue)
-	// CaughtUp, unless it is nil, ends each CatchUp. It may write keys again, if it leaves their values and leases as they were.
-	CaughtUp func(context.Context) error
 	// Tidy, unless it is nil, comes before each round of CloseIn and after its last, and is not timed with them.
 	Tidy func(context.Context) error
-	// Steady, unless it is nil, ends CloseIn after a long round: they get no shorter, and a freeze has room for the next.
-	Steady func() bool
 	// Say reports progress.
 	Say func(format string, args ...any)
 
@@ -245,16 +241,12 @@ func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
 }
 
 // CloseIn catches up until a round takes less than short, so that about as little is left for clients to wait for.
-// CaughtUp may keep rounds from getting so short. After some, it then takes one that a freeze has room for.
 func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 	tidy := c.Tidy
 	if tidy == nil {
 		tidy = func(context.Context) error { return nil }
 	}
-	for round := range maxRounds {
-		if c.CaughtUp != nil && round == maxRounds/10 {
-			short = LongestRound
-		}
+	for range maxRounds {
 		if err := tidy(ctx); err != nil {
 			return err
 		}
@@ -262,7 +254,7 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 		if err := c.CatchUp(ctx); err != nil {
 			return err
 		}
-		if time.Since(began) < short || c.Steady != nil && c.Steady() {
+		if time.Since(began) < short {
 			return tidy(ctx)
 		}
 	}
@@ -271,7 +263,7 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 
 // CatchUp brings the targets up to the revisions that the sources have now, or later ones.
 func (c *Copier) CatchUp(ctx context.Context) error {
-	err := Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
+	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
 		now, err := from.Revision(ctx)
 		if s := c.sources[from]; err == nil && s.copied < now {
 			var latest map[string]KeyValue
@@ -281,10 +273,6 @@ func (c *Copier) CatchUp(ctx context.Context) error {
 		}
 		return err
 	})
-	if err != nil || c.CaughtUp == nil {
-		return err
-	}
-	return c.CaughtUp(ctx)
 }
 
 func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyValue) error {

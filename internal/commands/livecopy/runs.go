@@ -14,8 +14,6 @@ const (
 
 	// MaxFreeze is how long a source may refuse its clients before the cutover is given up, well before Kubernetes takes a node for dead.
 	MaxFreeze = 20 * time.Second
-	// LongestRound is the longest round of catching up after which a source may be fenced while they could still get shorter.
-	LongestRound = MaxFreeze / 4
 	// FenceLapse is how long a shard keeps the fence of a run that neither cuts over nor gives up.
 	FenceLapse = MaxFreeze + 2*time.Second
 	// A lapse would supersede a run that has just taken over. It has this long to lift or confirm an earlier one's fence.

@@ -34,20 +34,15 @@ type exporter struct {
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
 	standIn    int64                    // the ID of the lease that keys have in a target once their own has ended
 	attached   attachments
-	pace       pace
-	mayWait    sync.Map // has each key that a redirected client may wait with
 	options    Options
-	lines      map[lineID]*line
+	warning    sync.Once // of a key that is no object
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
-// and get revisions above any that they have had. All but Kubernetes' objects keep their order, and get no lower versions.
+// and get revisions above any that they have had. It cuts over only if all of them are Kubernetes' objects.
 func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
-	}
-	if slices.Contains(o.WillRestart, "") {
-		return errors.New("--will-restart has an empty prefix, which would cover every key: name the prefixes whose clients you will restart")
 	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
 	if err != nil {
@@ -57,9 +52,8 @@ func Export(ctx context.Context, o Options) error {
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx, options: o}
-	m.lines, m.standIn = newLines(m.Routes), 1+rand.Int64N(math.MaxInt64)
-	m.Hold, m.Note, m.CaughtUp, m.Tidy = m.holdLease, m.note, m.orderLines, m.releaseEndedLeases
-	m.Steady = func() bool { return m.pace.steady }
+	m.standIn = 1 + rand.Int64N(math.MaxInt64)
+	m.Vet, m.Hold, m.Note, m.Tidy = m.requireObject, m.holdLease, m.note, m.releaseEndedLeases
 
 	if _, err := shards.takeOver(ctx); err != nil {
 		return err
@@ -105,14 +99,26 @@ func Export(ctx context.Context, o Options) error {
 		return err
 	}
 	if o.CutOver && !m.cutOver {
-		if err := m.awaitImportedLeases(ctx); err != nil {
-			return err
-		}
-		if err := livecopy.PruneLeases(ctx, m.cluster, m.shards.stores()...); err != nil {
+		if err := shards.prepareLeases(ctx, m.Say); err != nil {
 			return err
 		}
 	}
 	return run(ctx, o, m.transfer, m)
+}
+
+// requireObject refuses a key whose clients may go by its revisions or version, as those of locks, elections and queues do.
+// etcd's API can set neither. kube-apiserver only needs revisions not to go back. A run that makes no cutover only warns.
+func (m *exporter) requireObject(kv *keyValue) error {
+	if m.isObject(kv) {
+		return nil
+	}
+	err := fmt.Errorf("the key %q is not an object of Kubernetes, and would lose its revisions and version, so a lock could get two holders: "+
+		"use `keyspace export --snapshot FILE --cut-over`, which keeps them, or stop the clients of all such keys and delete the keys before you cut over", kv.Key)
+	if m.options.CutOver {
+		return err
+	}
+	m.warning.Do(func() { m.Say("%v", err) })
+	return nil
 }
 
 // An exportState is what exports have left in the shards.
@@ -193,33 +199,16 @@ func (m *exporter) claimEtcds(ctx context.Context) error {
 		if e.mark == 0 { // it has no mark after a cutover either
 			asFound = clientv3.Compare(clientv3.CreateRevision("\x00").WithRange("\x00"), "=", 0)
 		}
-		rerun := e.mark != 0 && !m.cutOver
-		if e.mark, err = e.commit(ctx, asFound, clientv3.OpPut(exportMark, m.cluster.ID)); err == nil && rerun {
-			m.dropHistory(ctx, e)
-		}
+		e.mark, err = e.commit(ctx, asFound, clientv3.OpPut(exportMark, m.cluster.ID))
 		return err
 	})
 }
 
-// dropHistory frees the room of what earlier runs wrote over, since this one may have to put every key in order again.
-// It may well fit without that, so a failure does not end it.
-func (m *exporter) dropHistory(ctx context.Context, e *etcd) {
-	if _, err := call(ctx, e, func(ctx context.Context) (*clientv3.CompactResponse, error) {
-		return e.Compact(ctx, e.mark, clientv3.WithCompactPhysical())
-	}); err != nil {
-		m.Say("the history of earlier runs may still take room: %v", err)
-	}
-}
-
 // checkLead fails unless each etcd was at least lead revisions ahead of every shard's present one when its copy began.
 func (m *exporter) checkLead(ctx context.Context, lead int64) error {
-	var highest int64
-	for _, s := range m.shards.all {
-		revision, err := s.Revision(ctx)
-		if err != nil {
-			return err
-		}
-		highest = max(highest, revision)
+	highest, err := m.shards.highestRevision(ctx)
+	if err != nil {
+		return err
 	}
 	for _, e := range m.etcds.all {
 		mark, err := e.get(ctx, exportMark)
@@ -239,19 +228,13 @@ func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 	return nil
 }
 
-func fenceStep(level shardapi.FenceLevel) shardapi.Step {
-	return shardapi.Step{Op: shardapi.OpFreeze, Body: shardapi.Fence{Level: level}.Append(nil)}
-}
-
 func (m *exporter) committed() bool { return m.cutOver }
 
 func (m *exporter) fence(ctx context.Context) error {
 	if m.cutOver {
 		return m.close(ctx)
 	}
-	step := fenceStep(shardapi.NoWrites)
-	step.Lapse = livecopy.FenceLapse
-	return m.shards.stepAll(ctx, step)
+	return m.shards.fenceWrites(ctx)
 }
 
 func (m *exporter) unfence(ctx context.Context) error {
@@ -261,15 +244,12 @@ func (m *exporter) unfence(ctx context.Context) error {
 	return m.shards.stepAll(ctx, fenceStep(shardapi.Open))
 }
 
-// close fences the cluster for good, and stops its reads too, which would now go stale. A shard whose fence has lapsed refuses.
 func (m *exporter) close(ctx context.Context) error {
 	to, err := m.etcds.handover(ctx)
 	if err != nil {
 		return err
 	}
-	step := fenceStep(shardapi.NoAccess)
-	step.Outcome = to.String()
-	return m.shards.stepAll(ctx, step)
+	return m.shards.closeFor(ctx, to)
 }
 
 // retire has nothing to do, since open closes the shards first.
@@ -279,8 +259,7 @@ func (m *exporter) open(ctx context.Context) error {
 	if err := m.close(ctx); err != nil {
 		return err
 	}
-	// A watcher that is left behind would hear nothing more. Past its next revision, it is told to list again, and that is refused.
-	if err := m.shards.stepAll(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: shardapi.Leap{Gap: 2}.Append(nil)}); err != nil {
+	if err := m.shards.endWatches(ctx); err != nil {
 		return err
 	}
 	return m.removeMarks(ctx)

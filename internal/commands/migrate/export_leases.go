@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -26,7 +27,7 @@ type etcdLease struct {
 	id int64
 }
 
-// A grant is made once in a run, unless its lease ends and is released, or comes back with another TTL.
+// A grant is made once in a run, unless its lease ends and is released.
 type grant struct {
 	ttl  int64 // the cluster's then
 	make func() error
@@ -34,13 +35,27 @@ type grant struct {
 	from time.Time // a time from which etcd counts the whole TTL
 }
 
-// timers returns the shards that may time the lease of a key in s, which may hold only a part.
-func (m *exporter) timers(s *shard) []*shard {
-	timers := []*shard{s}
-	for _, home := range m.cluster.Homes(s.planned) {
-		timers = append(timers, m.shards.of[home])
+// timers returns the shards that may time the lease of a key in holder, which may hold only a part.
+func (s *shardSide) timers(holder *shard) []*shard {
+	timers := []*shard{holder}
+	for _, home := range s.cluster.Homes(holder.planned) {
+		timers = append(timers, s.of[home])
 	}
 	return timers
+}
+
+// ownedLeases are the leases that each shard has granted or loaded, by ID.
+type ownedLeases map[*shard]map[int64]shardapi.OwnLease
+
+func (s *shardSide) ownedLeases(ctx context.Context) (owned ownedLeases, err error) {
+	owned = ownedLeases{}
+	for _, each := range s.all {
+		owned[each], err = each.ownLeases(ctx)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return owned, nil
 }
 
 // standInTTL is for keys whose own lease has just ended, and whose deletions are on their way.
@@ -48,7 +63,7 @@ const standInTTL = 60
 
 func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
-	for _, s := range m.timers(use.From.(*shard)) {
+	for _, s := range m.shards.timers(use.From.(*shard)) {
 		if left.GrantedTTL == 0 {
 			if err := s.ask(ctx, shardapi.OpMoveTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
 				return err
@@ -59,7 +74,7 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 		_, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), use.ID}, left.GrantedTTL)
 		return err
 	}
-	// Its TTL is not known, and its ID may come back. A key that has gone to another lease must keep its turn, so none is left out.
+	// Its TTL is not known, and its ID may come back. The keys are copied all the same, since a frozen shard may still have them, and they are counted.
 	if _, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), m.standIn}, standInTTL); err != nil {
 		return err
 	}
@@ -143,22 +158,25 @@ type shardLease struct {
 	of *shard
 }
 
+// checkIsSame refuses another lease with l's ID, if there is one. An earlier release's import gave
+// a lease of an override to each shard that has some of its keys, and those are one lease again.
+func (l shardLease) checkIsSame(other shardLease) error {
+	if other.of == nil || other.of == l.of || l.Loaded && other.Loaded && l.TTL == other.TTL {
+		return nil
+	}
+	return fmt.Errorf("%v and %v each have a lease %x, and etcd would take the two for one: revoke one of them", other.of, l.of, l.ID)
+}
+
 // wantedLeases returns the lease that each ID must stand for in each target: in those that have its keys, or else in the main one.
 // clash tells of an ID that would stand for two.
 func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shardLease, clash, err error) {
-	owned := map[*shard]map[int64]shardapi.OwnLease{}
-	for _, s := range m.shards.all {
-		leases, err := s.ownLeases(ctx)
-		if owned[s] = leases; err != nil {
-			return nil, nil, err
-		}
+	owned, err := m.shards.ownedLeases(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	wanted, withKeys := map[etcdLease]shardLease{}, map[livecopy.LeaseUse]bool{}
 	want := func(e *etcd, l shardLease) {
-		// An earlier release's import gave a lease of an override to each shard that has some of its keys, and those are one lease again.
-		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || !other.Loaded || l.TTL != other.TTL) {
-			clash = fmt.Errorf("%v and %v each have a lease %x, and %v would take the two for one: revoke one of them", other.of, l.of, l.ID, e)
-		}
+		clash = cmp.Or(clash, l.checkIsSame(wanted[etcdLease{e, l.ID}]))
 		l.Remaining = max(l.Remaining, wanted[etcdLease{e, l.ID}].Remaining)
 		wanted[etcdLease{e, l.ID}] = l
 	}
@@ -166,7 +184,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 		if m.attached.keys[etcdLease{use.To.(*etcd), use.ID}] == 0 { // they are gone, and may have been an earlier lease's
 			continue
 		}
-		for _, s := range m.timers(use.From.(*shard)) {
+		for _, s := range m.shards.timers(use.From.(*shard)) {
 			if l, ok := owned[s][use.ID]; ok {
 				withKeys[livecopy.LeaseUse{From: s, ID: use.ID}] = true
 				want(use.To.(*etcd), shardLease{l, s})
@@ -184,11 +202,12 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 	return wanted, clash, nil
 }
 
-// awaitImportedLeases waits until the extra time that an import gave its leases has passed, since etcd gives none more than its TTL.
-func (m *exporter) awaitImportedLeases(ctx context.Context) error {
+// prepareLeases waits until the extra time that an import gave its leases has passed, since etcd gives none more than its TTL.
+// It then ends what is left of the leases that have ended in only some shards.
+func (s *shardSide) prepareLeases(ctx context.Context, say func(string, ...any)) error {
 	var extra time.Duration
-	for _, s := range m.shards.all {
-		leases, err := s.ownLeases(ctx)
+	for _, each := range s.all {
+		leases, err := each.ownLeases(ctx)
 		if err != nil {
 			return err
 		}
@@ -197,10 +216,13 @@ func (m *exporter) awaitImportedLeases(ctx context.Context) error {
 		}
 	}
 	if extra > 0 {
-		m.Say("waiting %v, until no imported lease has more time left than its TTL. The cluster serves meanwhile", extra.Round(time.Second))
+		say("waiting %v, until no imported lease has more time left than its TTL. The cluster serves meanwhile", extra.Round(time.Second))
 		pause.For(ctx, extra)
 	}
-	return context.Cause(ctx)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return livecopy.PruneLeases(ctx, s.cluster, s.stores()...)
 }
 
 // check does ahead of the freeze what settle would have to do in it.
@@ -208,14 +230,21 @@ func (m *exporter) check(ctx context.Context) error { return m.settleLeases(ctx,
 
 func (m *exporter) settle(ctx context.Context) error { return m.settleLeases(ctx, true) }
 
-// leaveOutRemnants takes from wanted the leases of which a part has expired. A frozen shard cannot end
-// a part whose ID has been granted again, and etcd would give its keys to the new lease, so that calls the cutover off.
-func (m *exporter) leaveOutRemnants(ctx context.Context, wanted map[etcdLease]shardLease, frozen bool) error {
-	remnants, err := livecopy.Remnants(ctx, m.shards.stores()...)
+// remnants returns the leases of which a part has expired. A frozen shard cannot end a part whose
+// ID has been granted again, and etcd would give its keys to the new lease, so that calls the cutover off.
+func (s *shardSide) remnants(ctx context.Context, frozen bool) ([]leaseparts.Remnant, error) {
+	remnants, err := livecopy.Remnants(ctx, s.stores()...)
 	for _, r := range remnants {
 		if r.Kind == shardapi.OpenPart && frozen {
-			return fmt.Errorf("shard %s still has a part of an earlier lease with the ID %x: repeat the command", r.Shard, r.ID)
+			return nil, fmt.Errorf("shard %s still has a part of an earlier lease with the ID %x: repeat the command", r.Shard, r.ID)
 		}
+	}
+	return remnants, err
+}
+
+func (m *exporter) leaveOutRemnants(ctx context.Context, wanted map[etcdLease]shardLease, frozen bool) error {
+	remnants, err := m.shards.remnants(ctx, frozen)
+	for _, r := range remnants {
 		for _, e := range m.etcds.all {
 			if l, ok := wanted[etcdLease{e, r.ID}]; ok && l.of.Name == r.Shard {
 				delete(wanted, etcdLease{e, r.ID})
@@ -231,9 +260,6 @@ const clockSlack = time.Second
 // settleLeases makes each lease outlast any renewal that the cluster has confirmed.
 // It leaves alone those that do so already. First it refuses a cluster that must not move as it stands.
 func (m *exporter) settleLeases(ctx context.Context, frozen bool) error {
-	if err := m.checkNobodyWaits(); err != nil {
-		return err
-	}
 	if _, err := m.shards.exported(ctx); err != nil {
 		return err
 	}
@@ -243,9 +269,6 @@ func (m *exporter) settleLeases(ctx context.Context, frozen bool) error {
 	}
 	read := time.Now()
 	if err := m.leaveOutRemnants(ctx, wanted, frozen); err != nil {
-		return err
-	}
-	if err := m.regrant(ctx, wanted); err != nil {
 		return err
 	}
 	m.lasting = wanted

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -21,7 +20,8 @@ type attachments struct {
 	keys    map[etcdLease]int
 }
 
-func (a *attachments) note(in *etcd, kv *keyValue) {
+func (m *exporter) note(kv *keyValue) {
+	a, in := &m.attached, m.etcds.owner(kv.Key).(*etcd)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.keys == nil {
@@ -56,13 +56,13 @@ func (m *exporter) keysOf(leases map[etcdLease]*grant) map[string]etcdLease {
 	return leaseOf
 }
 
-// spare takes out of leases each one with a copied key that needs it.
-func (m *exporter) spare(ctx context.Context, leases map[etcdLease]*grant, needs func(context.Context, shardapi.KeyRange) (bool, error)) error {
+// spareLeasesOfLiveKeys takes out of leases each one with a copied key that its shard still has, and that a revoke would delete.
+func (m *exporter) spareLeasesOfLiveKeys(ctx context.Context, leases map[etcdLease]*grant) error {
 	leaseOf := m.keysOf(leases)
 	var mu sync.Mutex
 	return each(ctx, slices.Collect(maps.Keys(leaseOf)), func(ctx context.Context, key string) error {
-		needed, err := needs(ctx, shardapi.KeyRange{Start: []byte(key), End: []byte(key + "\x00")})
-		if needed {
+		live, err := m.shards.owner([]byte(key)).count(ctx, shardapi.KeyRange{Start: []byte(key), End: []byte(key + "\x00")})
+		if live > 0 {
 			mu.Lock()
 			defer mu.Unlock()
 			delete(leases, leaseOf[key])
@@ -71,16 +71,9 @@ func (m *exporter) spare(ctx context.Context, leases map[etcdLease]*grant, needs
 	})
 }
 
-// isLive reports whether a key's shard still has it. It may have gone to another lease, and a revoke would lose its turn.
-func (m *exporter) isLive(ctx context.Context, key shardapi.KeyRange) (bool, error) {
-	n, err := m.shards.owner(key.Start).count(ctx, key)
-	return n > 0, err
-}
-
 // releaseEndedLeases revokes and forgets the leases that no shard has and whose copied keys are gone, so an ID that comes back is granted anew.
 // No other step of the copy may run beside it.
 func (m *exporter) releaseEndedLeases(ctx context.Context) error {
-	defer func(began time.Time) { m.pace.began = m.pace.began.Add(time.Since(began)) }(time.Now()) // no key loses its order for this
 	ended := map[etcdLease]*grant{}
 	for l, g := range m.granted.Range {
 		if m.attached.keys[l.(etcdLease)] <= fewKeys {
@@ -97,7 +90,7 @@ func (m *exporter) releaseEndedLeases(ctx context.Context) error {
 		}
 		maps.DeleteFunc(ended, func(l etcdLease, _ *grant) bool { _, lasts := owned[l.id]; return lasts })
 	}
-	if err := m.spare(ctx, ended, m.isLive); err != nil {
+	if err := m.spareLeasesOfLiveKeys(ctx, ended); err != nil {
 		return err
 	}
 	for l := range ended {

@@ -17,7 +17,7 @@ import (
 // Nothing in an etcd tells a resource that is kept in another from one that has no objects. Only an apiserver knows.
 // So an import lists each resource there, and requires the etcd from which it would copy that resource to agree with the list.
 
-// parallelLists keeps the import from crowding out the apiserver's other clients.
+// parallelLists keeps a move from crowding out a server's other clients.
 const parallelLists = 8
 
 // keyNames are for the built-in resources whose keys do not have their name.

@@ -32,8 +32,6 @@ type Options struct {
 	Insecure bool
 	// Kubeconfig is the path of that file. An import of Kubernetes' keys asks its apiserver where each resource is.
 	Kubeconfig string
-	// WillRestart has the prefixes whose clients are stopped before an export's etcd is put in their reach, and so remember nothing.
-	WillRestart []string
 	// StandBy returns a command that calls StandBy for an import, with its standard input and output.
 	StandBy  func(alarm uint64) *exec.Cmd
 	Progress io.Writer
@@ -100,10 +98,7 @@ func cutOver(ctx, interrupt context.Context, o Options, t *transfer, c cutover, 
 		return errors.Join(err, errStillFenced)
 	}
 	if err != nil {
-		if undoErr := c.unfence(ctx); undoErr != nil {
-			return errors.Join(err, fmt.Errorf("the source may still be fenced; repeat the command: %w", undoErr))
-		}
-		return fmt.Errorf("the cutover was called off, and the source is as it was: %w", err)
+		return calledOff(err, c.unfence(ctx))
 	}
 	if err := c.open(ctx); err != nil {
 		return fmt.Errorf("the cutover has begun and did not end; move no client, and repeat the command: %w", err)
@@ -111,6 +106,14 @@ func cutOver(ctx, interrupt context.Context, o Options, t *transfer, c cutover, 
 	fmt.Fprintf(o.Progress, "Moved %d keys. Writes were frozen for %v. Point the clients at the target now.\n",
 		keys, time.Since(start).Round(time.Millisecond))
 	return nil
+}
+
+// calledOff reports a failed cutover, given the outcome of lifting its fence.
+func calledOff(cause, lifting error) error {
+	if lifting != nil {
+		return errors.Join(cause, fmt.Errorf("the source may still be fenced; repeat the command: %w", lifting))
+	}
+	return fmt.Errorf("the cutover was called off, and the source is as it was: %w", cause)
 }
 
 func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {

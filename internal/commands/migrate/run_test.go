@@ -147,6 +147,20 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 	}
 }
 
+func TestAKeyThatIsNoObjectAndComesJustBeforeTheFenceCallsAnExportOff(t *testing.T) {
+	from, o := newMemory(), Options{CutOver: true, Progress: io.Discard}
+	m := &exporter{transfer: between(from, newMemory()), options: o}
+	m.Vet = m.requireObject
+	s := &script{hooks: map[string]func() error{"fence": func() error {
+		from.now++
+		return (<-from.deliver)([]keyValue{{Key: []byte("/lock/1"), Version: 1}}, from.now)
+	}}}
+	err := run(t.Context(), o, m.transfer, s)
+	if err == nil || !strings.Contains(err.Error(), "--snapshot") || !slices.Equal(s.steps, []string{"fence", "unfence"}) {
+		t.Errorf("took the steps %q, and returned %v", s.steps, err)
+	}
+}
+
 // An interrupted is a cutover that is interrupted as its fence goes up, and heeds its context.
 type interrupted struct {
 	script

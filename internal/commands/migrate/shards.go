@@ -58,6 +58,17 @@ func (s *shardSide) stepAll(ctx context.Context, step shardapi.Step) error {
 	return all(s.all, func(each *shard) error { return each.Step(ctx, step) })
 }
 
+func (s *shardSide) highestRevision(ctx context.Context) (highest int64, err error) {
+	for _, each := range s.all {
+		revision, err := each.Revision(ctx)
+		if err != nil {
+			return 0, err
+		}
+		highest = max(highest, revision)
+	}
+	return highest, nil
+}
+
 func (s *shardSide) home() *shard { return s.of[s.cluster.Default()] }
 
 func (s *shardSide) owner(key []byte) part { return s.of[s.cluster.Owner(key)] }

@@ -3,7 +3,7 @@
 // Both directions take the same steps. While the source serves, livecopy copies and
 // compares its keys. Then the source is fenced, the last changes are applied, and the keys
 // are counted. Only then does the target open, so there are never two stores that take
-// the clients' writes.
+// the clients' writes. An export to a snapshot file has no live copy: it reads the cluster behind the fence.
 //
 // All progress is kept in the two stores. Each run supersedes the earlier ones there, and its writes hold only until the next does so.
 package migrate

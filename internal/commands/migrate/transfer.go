@@ -30,6 +30,14 @@ func all[T any](items []T, do func(T) error) error {
 	return errors.Join(errs...)
 }
 
+// sayTo returns what prints a report as a sentence.
+func sayTo(progress io.Writer) func(format string, args ...any) {
+	return func(format string, args ...any) {
+		text := fmt.Sprintf(format, args...)
+		fmt.Fprintf(progress, "%s%s.\n", strings.ToUpper(text[:1]), text[1:])
+	}
+}
+
 // A transfer is a copy of all of one side's keys to another.
 type transfer struct {
 	livecopy.Copier
@@ -40,11 +48,7 @@ type transfer struct {
 // newTransfer leaves Hold for the caller to set.
 func newTransfer(cluster *topology.Cluster, from, to side, same func(a, b *keyValue) bool, progress io.Writer) *transfer {
 	t := &transfer{cluster: cluster, from: from, to: to}
-	t.Same = same
-	t.Say = func(format string, args ...any) {
-		text := fmt.Sprintf(format, args...)
-		fmt.Fprintf(progress, "%s%s.\n", strings.ToUpper(text[:1]), text[1:])
-	}
+	t.Same, t.Say = same, sayTo(progress)
 	t.Owners = func(key []byte) (livecopy.Store, livecopy.Store) {
 		if t.staysBehind(key) {
 			return nil, nil

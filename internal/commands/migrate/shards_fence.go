@@ -1,0 +1,31 @@
+package migrate
+
+import (
+	"context"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func fenceStep(level shardapi.FenceLevel) shardapi.Step {
+	return shardapi.Step{Op: shardapi.OpFreeze, Body: shardapi.Fence{Level: level}.Append(nil)}
+}
+
+// fenceWrites raises a fence that lapses unless the cluster is closed in time.
+func (s *shardSide) fenceWrites(ctx context.Context) error {
+	step := fenceStep(shardapi.NoWrites)
+	step.Lapse = livecopy.FenceLapse
+	return s.stepAll(ctx, step)
+}
+
+// closeFor fences the cluster for good, and stops its reads too, which would now go stale. A shard whose fence has lapsed refuses.
+func (s *shardSide) closeFor(ctx context.Context, to handover) error {
+	step := fenceStep(shardapi.NoAccess)
+	step.Outcome = to.String()
+	return s.stepAll(ctx, step)
+}
+
+// endWatches is for a closed cluster, in which a watcher would hear nothing more. Past its next revision, it is told to list again, and that is refused.
+func (s *shardSide) endWatches(ctx context.Context) error {
+	return s.stepAll(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: shardapi.Leap{Gap: 2}.Append(nil)})
+}
