@@ -68,8 +68,7 @@ test-faults:
 # Every fault test that needs no network of its own, those of test-faults too, and then a few on servers that are built with the race detector.
 RACES := $(CURDIR)/bin/test/races
 test-long:
-	cd conformance && $(TEST) ./faults -long -parallel 8 -skip Relay
-	cd conformance && $(TEST) ./faults -long -parallel 3 -run Relay # each of these clusters needs three cores or more
+	cd conformance && $(TEST) ./faults -long -parallel 8
 	cd conformance && $(TEST) -race ./faults -run EverythingIsKilled
 	rm -rf $(RACES) && go build -race -tags faults -o $(RACES)/keyspace ./cmd/keyspace
 	cd conformance && KEYSPACE_BINARY=$(RACES)/keyspace GORACE=log_path=$(RACES)/found \

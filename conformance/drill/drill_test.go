@@ -38,6 +38,7 @@ func passed(r report.Report) bool { return r.Passed }
 
 func playWith(t *testing.T, verdict func(report.Report) bool, args ...string) (r report.Report) {
 	t.Helper()
+	harness.Cores(t, 4)
 	file, scratch := filepath.Join(t.TempDir(), "report.json"), t.TempDir()
 	cmd := exec.CommandContext(t.Context(), harness.Binary(t, false), append(append([]string{"drill"}, args...), "--json", file)...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+scratch)

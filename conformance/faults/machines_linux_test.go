@@ -58,6 +58,7 @@ func newYardOf(t *testing.T, program, shards string, machines []string) *yard {
 	if links, err := net.Interfaces(); err != nil || len(links) > 1 || !*long {
 		t.Skip("runs with -long and -exec 'unshare -rn'")
 	}
+	harness.Cores(t, 8)
 	y := &yard{t: t, dice: rand.New(rand.NewPCG(*seed, 5)), began: time.Now(), loads: map[string]*workload.Run{}}
 	y.sh("ip link set lo up; ip link add yard address 02:00:00:00:01:00 type bridge; ip addr add 10.9.0.100/24 dev yard; ip link set yard up")
 	t.Cleanup(func() {

@@ -55,7 +55,7 @@ func playRelaying(t *testing.T, longOnly bool, script func(*stage)) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
-			play(t, layout{shard: "events", replicas: replicas, proxied: true, mix: workload.Bulky, long: longOnly || replicas == 5}, script)
+			play(t, layout{shard: "events", replicas: replicas, cores: 7, proxied: true, mix: workload.Bulky, long: longOnly || replicas == 5}, script)
 		})
 	}
 }

@@ -43,6 +43,7 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
+	harness.ClusterCores = 2
 	clusters := min(2, max(1, runtime.GOMAXPROCS(0)/2))
 	if err := flag.Set("test.parallel", fmt.Sprint(clusters)); err != nil {
 		panic(err)
@@ -57,6 +58,7 @@ type layout struct {
 	stripes  int
 	machines string // a list for the cluster file, if there are several
 	rate     int
+	cores    int // that the cluster and its load need, if more than others
 	mix      workload.Mix
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
 	aloof    bool // and there its routers cannot ask each other, so one that is cut off keeps its clients
@@ -122,6 +124,7 @@ func play(t *testing.T, l layout, script func(*stage)) {
 		t.Skip("runs with -long")
 	}
 	t.Parallel()
+	harness.Cores(t, cmp.Or(l.cores, harness.ClusterCores))
 	s := newStage(t, l)
 	for range *rounds {
 		script(s)

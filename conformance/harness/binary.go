@@ -60,13 +60,21 @@ func build(tags string) (string, error) {
 	})
 }
 
-// makeProgram has compile put a program in a folder of the checkout's bin. The lock is for test packages that run at once.
-func makeProgram(folder string, compile func(root, name string) error) (string, error) {
+// checkout returns the root of the repository.
+var checkout = sync.OnceValues(func() (string, error) {
 	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "example.com/keyspace.git").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the keyspace module: %w", err)
 	}
-	root := strings.TrimSpace(string(out))
+	return strings.TrimSpace(string(out)), nil
+})
+
+// makeProgram has compile put a program in a folder of the checkout's bin. The lock is for test packages that run at once.
+func makeProgram(folder string, compile func(root, name string) error) (string, error) {
+	root, err := checkout()
+	if err != nil {
+		return "", err
+	}
 	dir := filepath.Join(root, "bin", "test", folder)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err

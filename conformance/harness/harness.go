@@ -63,6 +63,7 @@ func Start(t testing.TB, o Options) *Cluster {
 // New prepares a cluster's directory and ports, but starts nothing.
 func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	Cores(t, ClusterCores)
 	port, reservation, err := host.ReservePorts()
 	if err != nil {
 		t.Fatal(err)

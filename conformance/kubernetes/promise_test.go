@@ -64,7 +64,10 @@ func TestPromise(t *testing.T) {
 		return
 	}
 	var p99 time.Duration
-	harness.Timed(t, 15, func(t *testing.T) { p99 = playPromise(t) })
+	harness.Timed(t, 15, func(t *testing.T) {
+		p99 = playPromise(t)
+		t.Logf("this play's lease p99 was %v", p99)
+	})
 	if p99 >= 100*time.Millisecond {
 		t.Errorf("lease updates were too slow, with a p99 of %v", p99)
 	}

@@ -16,6 +16,7 @@ import (
 
 func TestBackupUnderLoadRestoresEveryEarlierWrite(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	c := harness.Start(t, harness.Options{Config: twoShards})
 	client, dir := c.Client(""), filepath.Join(t.TempDir(), "backup")
 	put(t, client, "plain", "value")

@@ -107,6 +107,7 @@ func TestAReplicaWhoseKeysDifferIsRebuiltUnasked(t *testing.T) {
 
 func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	const odd = "default-2"
 	for role, leader := range map[string]string{"follower": "default-1", "leader": odd} {
 		t.Run(role, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	old, this := harness.Release(t, harness.RollingRelease), harness.Binary(t, false)
 	u := startUpgradeOf(t, old, rollingLayout)
 	loads := map[string]*workload.Run{

@@ -58,6 +58,7 @@ func (f *fleet) expectStripes(n int) {
 
 func TestStripesChangeUnderLoad(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	f := foundStriped(t, 1)
 	const commonMultiple = 6 // of the numbers below, so that the keys of a transaction stay together
 	load, err := workload.Start(workload.Options{Endpoints: f.waitReady().Endpoints, Prefix: "/load/", Renewals: 200, Mix: workload.Varied, Seed: 1, Stripes: commonMultiple})

@@ -79,6 +79,7 @@ const rollingLayout = "shards: [leases, {name: events, stripes: 2}, {name: defau
 
 func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	this, next := harness.Binary(t, false), harness.Next(t)
 	u := startUpgradeOf(t, this, rollingLayout)
 	loads := map[string]*workload.Run{

@@ -11,6 +11,7 @@ import (
 
 func TestStripesSpreadDrainAndAreReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
+	harness.Cores(t, 2)
 	f := newFleet(t)
 	f.edit(small, "shards: [{name: default, stripes: 3}]\nlanes: [{name: main, unified: true, machines: [edge]}]\n")
 	f.edit("\nmachines:\n", "\nmachines:\n  - {name: edge, address: 127.0.0.1, runs: routers}\n")

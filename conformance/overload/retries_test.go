@@ -2,14 +2,12 @@ package overload
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -17,6 +15,8 @@ import (
 
 // A blocked namespace's callers send again as soon as they are refused, on the connection that a quiet tenant uses too.
 func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
+	const retriers = 4000
+	harness.Cores(t, 4)
 	c := harness.Start(t, harness.Options{Config: layout})
 	kv := c.Client("")
 	run(t, c, "cap", "shop", "--rate=0")
@@ -26,7 +26,7 @@ func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
 	var refused atomic.Int64
 	defer callers.Wait()
 	defer stop()
-	for range 4000 {
+	for range retriers {
 		callers.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = kv.Put(ctx, "/registry/events/shop/e", "")
@@ -35,14 +35,21 @@ func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
 		})
 	}
 	var slow error
-	for puts, end := 0, time.Now().Add(harness.Patience); puts < 3 || slow == nil && time.Now().Before(end); puts++ { // the first may come before the callers
+	var passedBy []int64
+	for puts, end := 0, time.Now().Add(harness.Patience); puts < 9 || slow == nil && time.Now().Before(end); puts++ { // the first may come before the callers
 		began, before := time.Now(), refused.Load()
-		if err := put(t, kv, "/registry/events/bank/e", 1); !errors.Is(err, rpctypes.ErrTimeout) { // which is a long wait
-			check(t, err)
-		}
-		if ahead := refused.Load() - before; ahead > 1000 {
+		expectPut(t, kv, "/registry/events/bank/e", nil)
+		ahead := refused.Load() - before
+		passedBy = append(passedBy, ahead)
+		if ahead > 1000 {
 			slow = fmt.Errorf("a quiet put took %v, behind %d retries", time.Since(began), ahead)
 		}
+	}
+	// The put goes through the connection's queue, and so does the router's ping before it. How long each turn takes depends on the client's cores.
+	slices.Sort(passedBy)
+	t.Logf("the quiet puts were passed by %v retries", passedBy)
+	if passedBy[len(passedBy)/2] > 3*retriers {
+		t.Error("they wait for more than their turns")
 	}
 	knownbug.Shows(t, "a quiet tenant waits behind retries on its connection", slow)
 }

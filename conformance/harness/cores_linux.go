@@ -1,0 +1,15 @@
+package harness
+
+import "golang.org/x/sys/unix"
+
+// allowedCores returns the cores that this process may run on.
+func allowedCores() (cores []int, err error) {
+	var set unix.CPUSet
+	err = unix.SchedGetaffinity(0, &set)
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
+		}
+	}
+	return cores, err
+}
