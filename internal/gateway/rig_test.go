@@ -160,7 +160,7 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 		case r.Header.Get("Authorization") == "Bearer bad":
 			w.Header().Set("Connection", "close")
 			w.WriteHeader(http.StatusUnauthorized)
-		case path == "/readyz" && a.unready.Load(), r.RequestURI == "/readyz" && a.lacksStore.Load(),
+		case path == "/readyz" && a.unready.Load(), path == "/readyz" && a.lacksStore.Load() && !slices.Contains(r.URL.Query()["exclude"], "etcd-readiness"),
 			path == "/readyz" && a.lacksKMS.Load() && !slices.Contains(r.URL.Query()["exclude"], "kms-providers"):
 			w.WriteHeader(http.StatusInternalServerError)
 		case path == "/readyz" || path == "/api":

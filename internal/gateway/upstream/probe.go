@@ -33,6 +33,9 @@ const (
 	publishedFlags = "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication?resourceVersion=0"
 )
 
+// allChecks leaves out only the checks named etcd. Each makes the same read of a shard as its twin named etcd-readiness.
+const allChecks = "/readyz?exclude=etcd"
+
 // ownChecks leaves out those that fail at all apiservers together, while Leases may still work. An apiserver ignores a name that it lacks.
 var ownChecks = func() string {
 	const mostKMSProviders = 16
@@ -115,7 +118,7 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 	all := make(chan struct{})
 	go func() {
 		defer close(all)
-		_, allErr = check("/readyz")
+		_, allErr = check(allChecks)
 	}()
 	select {
 	case <-all:
