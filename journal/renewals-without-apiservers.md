@@ -67,7 +67,10 @@ A gateway that does write its Lease is never isolated, and one lucky write at ov
 ## Tokens
 
 Nothing in the store shows a token's end. We chose a bounded risk: a token that ends while no apiserver answers can still renew its own Lease and write Events, for up to 10 minutes, and never past the `exp` that it states.
-The alternative was that every node with a token is declared dead. An apiserver that is starting refuses good tokens, so a refusal counts only while one is ready.
+The alternative was that every node with a token is declared dead. 
+Only a 401 ends a token early. We first let any refusal count while an apiserver was ready. In 40 s of restarts that forwarded 11 requests for a Lease, with no lapse of the clearance. As we read the logs, the one node with a token sent them:
+a killed apiserver passes for ready until a probe has timed out, and by then its successor has taken the question, and answers 403 while it loads its roles.
+For the same reason, only refusals in a row become an objection to an apiserver.
 
 ## Tests
 

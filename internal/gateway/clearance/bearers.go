@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -63,9 +64,8 @@ func FollowBearers(ctx context.Context, apiservers *upstream.Set) *Bearers {
 		ctx, cancel := context.WithTimeout(ctx, Freshness)
 		defer cancel()
 		var review authentication.SelfSubjectReview
-		ready := apiservers.Ready()
 		err := apiservers.Review(ctx, caller, upstream.WhoAmI, &review)
-		if err != nil && !ready { // one that is starting refuses good tokens too
+		if err != nil && !apiservers.Ready() { // one that is starting may not know good tokens yet
 			err = errNoneReady
 		}
 		return review.Status.UserInfo, err
@@ -122,7 +122,7 @@ func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last be
 	found := bearer{askedAt: time.Now()}
 	who, err := b.whoIs(caller)
 	switch {
-	case err != nil && !withheld(err):
+	case err != nil && !hasStatus(err, http.StatusUnauthorized): // nothing else is about the token. An apiserver that is starting gives 403
 		found = last.unanswered(found.askedAt)
 	case err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated):
 		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, Groups: who.Groups}, Node: true, Until: found.askedAt.Add(bearerFreshness)}

@@ -76,6 +76,9 @@ func TestATokenOutlastsSilenceUntilItsLimit(t *testing.T) {
 				case age >= c.refusedAfter:
 					return node, &upstream.StatusError{Code: http.StatusUnauthorized}
 				}
+				if time.Since(began) < time.Minute { // as from apiservers that keep restarting
+					return node, &upstream.StatusError{Code: http.StatusForbidden}
+				}
 				pause.For(t.Context(), Freshness)
 				return node, context.DeadlineExceeded
 			})

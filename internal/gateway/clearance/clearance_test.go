@@ -2,8 +2,10 @@ package clearance
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"k8s.io/apimachinery/pkg/labels"
@@ -97,4 +99,23 @@ func TestOneAPIServerMustPassAndNoneMayBeObjectedTo(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+// An apiserver that restarts quickly can still count as ready when its new process refuses a check.
+func TestOnlyRefusalsInARowBecomeAnObjection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refused := &upstream.StatusError{Code: http.StatusForbidden}
+		f := finding{passed: true}
+		for _, err := range []error{refused, errors.New("no answer"), refused} {
+			f.learn(err, true)
+			time.Sleep(refusalPatience)
+		}
+		if f.fault() != nil {
+			t.Errorf("after two restarts: %v", f.fault())
+		}
+		f.learn(refused, true)
+		if !objects(f.fault()) {
+			t.Errorf("after two refusals in a row: %v", f.fault())
+		}
+	})
 }

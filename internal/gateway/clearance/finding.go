@@ -32,13 +32,15 @@ type finding struct {
 	withheldSince time.Time // or zero
 }
 
-// learn takes the result of a check. An apiserver that is ready, and goes on withholding the evidence, is objected to.
+// learn takes the result of a check. An apiserver that is ready, and withholds the evidence in check after check, is objected to.
 func (f *finding) learn(err error, ready bool) {
 	if ready && withheld(err) {
 		f.withheldSince = cmp.Or(f.withheldSince, time.Now())
 		if time.Since(f.withheldSince) >= refusalPatience {
 			err = ObjectionError(err.Error())
 		}
+	} else {
+		f.withheldSince = time.Time{}
 	}
 	switch {
 	case concluded(err):
