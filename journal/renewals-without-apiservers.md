@@ -76,3 +76,18 @@ For the same reason, only refusals in a row become an objection to an apiserver.
 
 `TestClearanceFollowsItsModel` plays seeded histories on a fake clock: rules, restores, outages, restarts, reloads, and apiservers that are slow, shedding, frozen or gone. It judges both ways four times a second.
 `TestRenewalsNeedNoAPIServer` does the four faults with real apiservers. `TestDirect` compares the two new refusals with an apiserver's.
+
+## Measured
+
+That test, with `-absence-nodes 100`, gives about 150 renewals a second, which is what 1,500 nodes send. Half of the nodes first connect late in each fault. Both apiservers shared one core, and all else three.
+For this we added a fault that is too costly to keep: 400 callers read the apiservers' metrics, and waited 14 to 17 s on average. **The machine was far from quiet,** with a load average over 200 and a shared disk. Each figure is one run.
+
+| The apiservers are | For | Lease p99, with the store on that disk | With the store in memory | Requests forwarded |
+|---|--:|--:|--:|--:|
+| Saturated | 40 s | 80 ms | 11 ms | 0 |
+| Stopped for nine tenths of the time | 40 s | 11 ms | 6.3 ms | 0 |
+| Frozen | 40 s | 77 ms | 6.8 ms | 0 |
+| Restarting again and again | 40 s | 15 ms | 6.5 ms | 17 before the fix for tokens, and 0 after it |
+| Gone | 5 min | 21 ms | | 0 |
+
+The medians were 2 to 3 ms. The second run suggests that the two figures over 25 ms were the disk's, but no run on a quiet disk has shown that.
