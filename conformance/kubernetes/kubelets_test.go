@@ -55,6 +55,7 @@ func TestNodesWithPodsGetRightAnswers(t *testing.T) {
 	rollout, crowded := report.Figures[0], report.Figures[2]
 	for what, calls := range map[string]kubelets.Calls{
 		"statuses of crashing pods": rollout.CrashingStatuses, "statuses of healthy pods": rollout.HealthyStatuses, "undo": rollout.Undo,
+		"statuses of new pods": rollout.StartingStatuses, "statuses of deleted pods": rollout.Deletions,
 		"unrelated Deployment": rollout.Unrelated, "reads by agents": rollout.Agents, "lists by an administrator": rollout.AtFront,
 		"watches that resumed at another gateway": crowded.Resumes,
 	} {

@@ -64,7 +64,10 @@ type Figures struct {
 	DeliveredRate float64 `json:"events_delivered_per_s"`
 
 	HealthyStatuses  Calls   `json:"healthy_statuses"`
+	StartingStatuses Calls   `json:"starting_statuses"`
+	Deletions        Calls   `json:"deleted_statuses"`
 	CrashingStatuses Calls   `json:"crashing_statuses"`
+	CrashRate        float64 `json:"crashing_statuses_offered_per_s"`
 	PatchRate        float64 `json:"status_patches_per_s"`
 	Unrelated        Calls   `json:"unrelated_deployments"`
 	Undo             Calls   `json:"undo"`
@@ -131,6 +134,8 @@ func (a *Act) figures(all record.Record) Figures {
 		Case: a.Name, LeaseP99: worseP99(record.Leases, flood, whole), ProbeP99: worseP99(fleet.ProbeLeases, flood, whole), Renewals: calls(record.Leases),
 		StoredRate: float64(events.Stored) / a.Flood.Seconds(), DeliveredRate: float64(events.Delivered) / a.Flood.Seconds(),
 		HealthyStatuses: calls(fleet.HealthyStatuses), CrashingStatuses: calls(fleet.CrashingStatuses),
+		StartingStatuses: calls(fleet.StartingStatuses), Deletions: calls(fleet.PodDeletions),
+		CrashRate: float64(flood.Flow(fleet.CrashingStatuses).Offered) / a.Flood.Seconds(),
 		PatchRate: float64(flood.Counts()[fleet.StatusPatches]) / a.Flood.Seconds(),
 		Unrelated: calls(operator.UnrelatedDeployments), Undo: calls(operator.Undo),
 		BrokenWatches: counts[record.WatchBreaks], Resumes: calls(record.Resumes), Relists: counts[record.Relists],
@@ -157,13 +162,15 @@ func (a *Act) writeText(w io.Writer, f Figures) {
 	fmt.Fprintf(w, "\n%s, %v\t%s\n", a.Name, a.Flood, recovery)
 	fmt.Fprintf(w, "  renewals\t%v; %d forwarded\n", f.Renewals, f.ForwardedRenewals)
 	fmt.Fprintf(w, "  lease p99\t%s\n", leaseP99s(f.LeaseP99, f.ProbeP99))
-	fmt.Fprintf(w, "  a second\t%.0f Events stored, %.0f delivered, %.0f status patches\n", f.StoredRate, f.DeliveredRate, f.PatchRate)
+	fmt.Fprintf(w, "  a second\t%.0f Events stored, %.0f delivered, %.0f changes of crashing pods, %.0f status patches stored\n",
+		f.StoredRate, f.DeliveredRate, f.CrashRate, f.PatchRate)
 	fmt.Fprintf(w, "  nodes' watches\t%d, of which %d broke; %d relists; %d lists at the apiservers\n", a.Backlog.Watches, f.BrokenWatches, f.Relists, f.ServerLists)
 	for _, flow := range []struct {
 		name string
 		Calls
 	}{
-		{record.Resumes, f.Resumes}, {fleet.HealthyStatuses, f.HealthyStatuses}, {fleet.CrashingStatuses, f.CrashingStatuses},
+		{record.Resumes, f.Resumes}, {fleet.HealthyStatuses, f.HealthyStatuses}, {fleet.StartingStatuses, f.StartingStatuses},
+		{fleet.PodDeletions, f.Deletions}, {fleet.CrashingStatuses, f.CrashingStatuses},
 		{operator.UnrelatedDeployments, f.Unrelated}, {operator.Undo, f.Undo},
 		{operator.ListsAtFront, f.AtFront}, {operator.ListsAtAPIServer, f.AtAPIServer}, {fleet.AgentReads, f.Agents},
 	} {

@@ -21,7 +21,8 @@ const Tokens = "tokens"
 
 // These times follow a real kubelet with containerd. See journal/nodes-with-pods.md.
 const (
-	sandboxTime  = 500 * time.Millisecond // from when a pod's volumes are ready until its container runs
+	mountAfter   = 150 * time.Millisecond // from when a pod arrives
+	sandboxTime  = 400 * time.Millisecond // from when a pod's volumes are ready until its container runs
 	relistEvery  = time.Second            // how often a kubelet looks at its containers
 	crashAfter   = time.Second
 	firstBackoff = 10 * time.Second
@@ -47,17 +48,22 @@ type podWorker struct {
 	beginDeletion context.CancelFunc
 
 	state container
+	flow  string // in which its changes are timed
 }
 
 func (w *podWorker) enter(s stage, ready bool) {
 	w.state.stage, w.state.ready = s, ready
-	w.kubelet.statuses.set(w.name, w.state)
+	w.kubelet.statuses.set(w.name, w.state, w.flow)
 }
 
 func (w *podWorker) say(remarks ...remark) { w.kubelet.events.add(w.subject, remarks...) }
 
 // run keeps the pod running until ctx ends, and then stops it.
 func (w *podWorker) run(ctx context.Context) {
+	w.flow = StartingStatuses
+	if w.crashes {
+		w.flow = CrashingStatuses
+	}
 	w.enter(creating, false)
 	switch {
 	case !w.mountVolumes(ctx) || !pause.For(ctx, sandboxTime):
@@ -66,6 +72,7 @@ func (w *podWorker) run(ctx context.Context) {
 	default:
 		w.serve(ctx)
 	}
+	w.flow = PodDeletions
 	if w.state.stage == running {
 		w.say(killing)
 	}
@@ -86,7 +93,7 @@ func (w *podWorker) mountVolumes(ctx context.Context) bool {
 	for _, o := range w.mounts {
 		watches = append(watches, w.kubelet.informers.mount(w.kubelet.client.RESTClient(), o))
 	}
-	if !w.fetchToken(ctx) {
+	if !pause.For(ctx, mountAfter) || !w.fetchToken(ctx) {
 		return false
 	}
 	for _, i := range watches {
@@ -147,6 +154,7 @@ func (w *podWorker) serve(ctx context.Context) {
 	if w.hasProbe && pause.For(ctx, firstProbeAfter) {
 		w.enter(running, true)
 	}
+	w.flow = HealthyStatuses
 	renewal := time.NewTimer(rand.N(renewTokenAfter)) // as if the pods were of all ages
 	defer renewal.Stop()
 	for {

@@ -21,9 +21,10 @@ import (
 
 // These are the flows of changes on a node, each timed until the apiserver has that change or a later one of the same pod.
 const (
-	HealthyStatuses  = "healthy pods' statuses"
+	HealthyStatuses  = "healthy pods' statuses"  // changes of readiness, once a pod has started
+	StartingStatuses = "starting pods' statuses" // of a healthy pod, up to when it is first ready
 	CrashingStatuses = "crashing pods' statuses"
-	PodDeletions     = "pod deletions" // from when the container has stopped until the pod is gone
+	PodDeletions     = "deleted pods' statuses" // the last of which lasts until the pod is gone
 )
 
 // StatusPatches counts the patches of pods' statuses that were stored. It is lower than the changes if nodes fall behind.
@@ -46,7 +47,6 @@ type statusQueue struct {
 // A podStatus is what the queue knows of one pod.
 type podStatus struct {
 	uid     types.UID
-	flow    string
 	current container
 	unsent  []statusChange // the oldest first
 
@@ -77,10 +77,7 @@ func (q *statusQueue) see(pod *corev1.Pod) {
 	defer q.mu.Unlock()
 	name := ObjectName{pod.Namespace, pod.Name}
 	if q.pods[name] == nil {
-		q.pods[name] = &podStatus{uid: pod.UID, flow: HealthyStatuses}
-		if crashes(pod) {
-			q.pods[name].flow = CrashingStatuses
-		}
+		q.pods[name] = &podStatus{uid: pod.UID}
 	}
 	q.pods[name].watched = gistOf(&pod.Status)
 	q.pods[name].learn(pod)
@@ -102,8 +99,8 @@ func (q *statusQueue) finishLocked(s *podStatus, changes int) {
 	s.unsent = slices.Delete(s.unsent, 0, changes)
 }
 
-// set takes the new state of a pod's container.
-func (q *statusQueue) set(name ObjectName, c container) {
+// set takes the new state of a pod's container, and the flow in which to time it.
+func (q *statusQueue) set(name ObjectName, c container, flow string) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s := q.pods[name]
@@ -111,10 +108,7 @@ func (q *statusQueue) set(name ObjectName, c container) {
 		return
 	}
 	c.changed = time.Now()
-	change := statusChange{s.flow, c.changed}
-	if c.stage == stopped {
-		change.flow = PodDeletions
-	}
+	change := statusChange{flow, c.changed}
 	s.current, s.unsent = c, append(s.unsent, change)
 	q.notes.offer(change.flow, change.at)
 	select {

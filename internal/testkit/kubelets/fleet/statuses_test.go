@@ -77,10 +77,10 @@ func lateness(notes Notes) (late []time.Duration) {
 func TestOnlyAPodsNewestStatusIsSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, server := startStatusQueue(t)
-		q.set(podName, container{stage: creating})
+		q.set(podName, container{stage: creating}, HealthyStatuses)
 		waitFor(time.Second)
-		q.set(podName, container{stage: running})
-		q.set(podName, container{stage: running, ready: true})
+		q.set(podName, container{stage: running}, HealthyStatuses)
+		q.set(podName, container{stage: running, ready: true}, HealthyStatuses)
 		waitFor(5 * time.Second)
 		notes := q.notes.take()
 		if !slices.Equal(server.calls, []string{"get", "patch", "get", "patch"}) || !gistOf(&server.pod.Status).Ready || len(notes.Wrong) > 0 {
@@ -96,7 +96,7 @@ func TestARefusedStatusWaitsForTheNextRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, server := startStatusQueue(t)
 		server.refusals = 1
-		q.set(podName, container{stage: running})
+		q.set(podName, container{stage: running}, HealthyStatuses)
 		waitFor(repairEvery - time.Second)
 		if stale := q.audit([]Summary{summarize(&server.pod)}, time.Now()); stale != 1 || q.overdue(time.Now()) != 1 {
 			t.Errorf("after the refusal, %d statuses are stale and %d overdue", stale, q.overdue(time.Now()))
@@ -113,11 +113,11 @@ func TestALostStatusIsFound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, server := startStatusQueue(t)
 		before := server.pod
-		q.set(podName, container{stage: running})
+		q.set(podName, container{stage: running}, HealthyStatuses)
 		waitFor(3 * time.Second)
 		server.pod = before
 		q.audit([]Summary{summarize(&server.pod)}, time.Now())
-		q.set(podName, container{stage: running, ready: true})
+		q.set(podName, container{stage: running, ready: true}, HealthyStatuses)
 		waitFor(3 * time.Second)
 		if wrong := q.notes.take().Wrong; len(wrong) != 2 || !strings.Contains(wrong[0], "is lost") || !strings.Contains(wrong[1], "a get") {
 			t.Errorf("a list and a get of an old version gave %q", wrong)

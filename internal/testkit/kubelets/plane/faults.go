@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // Victims names what a fault can strike. A majority is two of the shard's first three replicas.
@@ -26,8 +27,8 @@ const (
 	Pause Action = "pause"
 	// Restart asks the victim to end, and starts it again when it has.
 	Restart Action = "restart"
-	// Crowd kills every gateway, and starts only the first again, with Options.SmallGateway as its memory from then on.
-	// The others stay down while the fault lasts.
+	// Crowd kills the first gateway, and starts it again with Options.SmallGateway as its memory from then on.
+	// Once that is ready it kills the others, which stay down while the fault lasts.
 	Crowd Action = "crowd"
 )
 
@@ -75,8 +76,7 @@ func (p *Plane) Strike(ctx context.Context, f Fault) error {
 		case f.Action == Restart:
 			err = errors.Join(err, server.end(syscall.SIGTERM, false))
 		case f.Action == Crowd && i == 0:
-			server.setEnv(fmt.Sprint("GOMEMLIMIT=", p.options.SmallGateway))
-			err = errors.Join(err, server.end(syscall.SIGKILL, false))
+			err = errors.Join(err, p.shrinkFirstGateway(ctx, server))
 		default:
 			err = errors.Join(err, server.end(syscall.SIGKILL, true))
 			defer server.release()
@@ -84,6 +84,25 @@ func (p *Plane) Strike(ctx context.Context, f Fault) error {
 	}
 	<-ctx.Done()
 	return err
+}
+
+// shrinkFirstGateway returns when the gateway is ready again, or when ctx ends.
+func (p *Plane) shrinkFirstGateway(ctx context.Context, gateway *process) error {
+	pages, err := pagesOf(p.Gateways[0])
+	if err != nil {
+		return err
+	}
+	old := gateway.latest()
+	gateway.setEnv(fmt.Sprint("GOMEMLIMIT=", p.options.SmallGateway))
+	if err := gateway.end(syscall.SIGKILL, false); err != nil {
+		return err
+	}
+	for pause.For(ctx, keepEvery) {
+		if _, unready := getPage(ctx, pages, "/readyz"); unready == nil && gateway.latest() != old {
+			break
+		}
+	}
+	return nil
 }
 
 func (p *process) end(signal syscall.Signal, holdDown bool) error {

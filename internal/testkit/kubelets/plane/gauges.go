@@ -59,11 +59,11 @@ type Gauges struct {
 func (k *Kit) Follow(ctx context.Context, apiservers bool) (*Gauges, error) {
 	g := &Gauges{readings: Readings{}}
 	for i, address := range k.Gateways {
-		client, err := kubernetes.NewForConfig(&rest.Config{Host: "http://" + address.Next().String(), QPS: -1})
+		client, err := pagesOf(address)
 		if err != nil {
 			return nil, err
 		}
-		g.follow(ctx, Gateway.numbered(i), client.RESTClient(), readGatewayEvery)
+		g.follow(ctx, Gateway.numbered(i), client, readGatewayEvery)
 	}
 	for i := 0; apiservers && i < len(k.APIServers); i++ {
 		client, err := k.Admin(k.APIServers[i])
@@ -75,15 +75,25 @@ func (k *Kit) Follow(ctx context.Context, apiservers bool) (*Gauges, error) {
 	return g, nil
 }
 
+// pagesOf returns a client of a gateway's metrics and checks.
+func pagesOf(gateway Address) (rest.Interface, error) {
+	client, err := kubernetes.NewForConfig(&rest.Config{Host: "http://" + gateway.Next().String(), QPS: -1})
+	if err != nil {
+		return nil, err
+	}
+	return client.RESTClient(), nil
+}
+
+func getPage(ctx context.Context, client rest.Interface, path string) ([]byte, error) {
+	return client.Get().AbsPath(path).MaxRetries(0).Timeout(5 * time.Second).DoRaw(ctx)
+}
+
 // follow takes the first reading before it returns.
 func (g *Gauges) follow(ctx context.Context, server string, client rest.Interface, every time.Duration) {
 	var last Reading // as the server's present process has counted
 	read := func() {
-		get := func(path string) ([]byte, error) {
-			return client.Get().AbsPath(path).MaxRetries(0).Timeout(5 * time.Second).DoRaw(ctx)
-		}
-		_, unready := get("/readyz")
-		page, err := get("/metrics")
+		_, unready := getPage(ctx, client, "/readyz")
+		page, err := getPage(ctx, client, "/metrics")
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		total := g.readings[server]
