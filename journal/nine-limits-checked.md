@@ -17,7 +17,7 @@ Tried once each on etcd 3.7.4, with `etcdctl`:
 
 So an import could make that change just before it asks for etcd to be stopped. The price is in the call-off. Today the command, or its stand-by, lifts the fence, and the operator starts the members that were stopped.
 With the change, a lone member, or a cluster of which most have stopped, serves again only after `--force-new-cluster`. An import that is killed then leaves neither store serving, where the bug needs somebody to start a retired etcd.
-That is a trade, and no impossibility.
+That is a trade, and no impossibility. [Every order of the steps has that price](an-import-leaves-etcd-able-to-start.md), so it was not made.
 
 ## The eight that hold
 

@@ -1,10 +1,12 @@
 package migrate
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,7 +18,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
@@ -119,20 +120,44 @@ func TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop(t *testing.T) {
 	}
 }
 
-func TestAnEtcdThatIsStartedAgainAfterAnImportServesNoOldKey(t *testing.T) {
+// The manual states this limit, how to avoid it, and the way back that it pays for.
+func TestAnEtcdThatIsStartedAfterAnImportServesOldKeysUnlessItsFolderIsMarked(t *testing.T) {
 	t.Parallel()
-	cluster := start(t, small)
-	endpoint := cluster.StartEtcd(0)
+	cluster, data := start(t, small), filepath.Join(t.TempDir(), "etcd")
+	endpoint := cluster.StartEtcd(0, "--data-dir="+data)
 	old := cluster.Dial(nil, endpoint)
+	leased(t, old, 1, 600, "/leased")
 	must(old.Put(t.Context(), "/a", "old"))(t)
-	succeed(t, cluster, "import", "--from", endpoint, "--cut-over") // after which the test starts etcd again
+	var restart func()
+	output, err := command{args: []string{"import", "--from", endpoint, "--cut-over"}, atStop: func() {
+		restart = harness.StopEtcd(endpoint, syscall.SIGKILL)
+	}}.run(t, cluster)
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
 	must(cluster.Client("").Put(t.Context(), "/a", "new"))(t)
+
+	mark := filepath.Join(data, "proxy")
+	must(0, os.Mkdir(mark, 0o700))(t)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	said, err := exec.CommandContext(ctx, cluster.EtcdProgram(), "--data-dir="+data, "--listen-peer-urls=http://127.0.0.1:0",
+		"--listen-client-urls=http://"+endpoint, "--advertise-client-urls=http://"+endpoint).CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(said), "invalid datadir") {
+		t.Fatalf("etcd did not refuse its marked folder: %v\n%s", err, said)
+	}
+
+	must(0, os.Remove(mark))(t)
+	restart()
+	if got := must(old.Get(t.Context(), "/a"))(t).Kvs; len(got) != 1 || string(got[0].Value) != "old" {
+		t.Errorf("etcd served %v, and the manual says that it serves the old key", got)
+	}
 	if single(old).writable(t) {
 		t.Error("both stores take writes")
 	}
-	var stale error
-	if got, err := old.Get(t.Context(), "/a"); err == nil {
-		stale = fmt.Errorf("it served %v", got.Kvs)
+
+	must(old.AlarmDisarm(t.Context(), &clientv3.AlarmMember{}))(t)
+	if held := must(old.TimeToLive(t.Context(), 1, clientv3.WithAttachedKeys()))(t).Keys; len(held) != 1 || !single(old).writable(t) {
+		t.Errorf("the way back left etcd fenced, or its lease with the keys %q", held)
 	}
-	knownbug.Shows(t, "an etcd that is started again after an import serves old keys", stale)
 }

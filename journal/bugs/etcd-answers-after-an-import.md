@@ -48,9 +48,9 @@ Nothing keeps an operator or a service manager from starting etcd later.
 
 ## An etcd that is started again
 
-**Open.** It takes no write, but serves old keys and confirms keep-alives. `TestAnEtcdThatIsStartedAgainAfterAnImportServesNoOldKey` shows it.
+**A limit in the manual.** It takes no write, but serves old keys and confirms keep-alives. The proof below is wrong, since it passes over the quorum. [The cure that this allows is worse than the bug](../an-import-leaves-etcd-able-to-start.md).
 
-**Why no import can prevent it.** After the command has ended, only what it left in etcd's data can act. It has etcd's API and no access to the files.
+**The first proof.** After the command has ended, only what it left in etcd's data can act. It has etcd's API and no access to the files.
 By that API it can change keys, leases, alarms, members and Auth. A serializable get depends on two of those, the keys and Auth, as the tables above found by trial.
 
 - Deleting the keys gives a forgotten client an empty store, which is a worse answer, and removes the way back.
@@ -75,4 +75,4 @@ A restarted etcd 3.7.4 then refused gets, keep-alives and watches, and all our t
 | A restarted 3.4, 3.5 or 3.6 still renewed revoked leases | The old bug |
 | `root` stayed behind | A signal during UserAdd |
 
-The first three follow from the design: Auth must be on while etcd still runs, and its clients are still there then. They lose data in plain use, where the old bug needs an operator to start a retired etcd. So we undid it, and the bug is open.
+The first three follow from the design: Auth must be on while etcd still runs, and its clients are still there then. They lose data in plain use, where the old bug needs an operator to start a retired etcd. So we undid it.
