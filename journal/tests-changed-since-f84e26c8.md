@@ -1,0 +1,44 @@
+# Did a test become weaker after f84e26c8?
+
+A model that wrote none of the product's changes read the difference of every test file that was changed or deleted by 3bee7033: 115 files, which lost 2,571 lines. It also read those of the harness, the simulation and CI.
+The verdicts are by reading, unless a row says otherwise. The nine tests of [the limits](nine-limits-checked.md) are that reader's own, so they have had no second one.
+
+No existing test gained a skip, a replay or a longer limit. Two new ones skip themselves on a machine that lacks HAProxy, or cannot lose packets.
+
+## Strictness that was lost
+
+| Test | Change | Verdict |
+|---|---|---|
+| Five in `etcdapi` on a stripe that is away, such as `TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision` | They repeat a put or a Revoke that gets `too many requests` or `no leader` | **A little weaker.** No rule asks for that: it followed five failures on an overloaded machine. A refusal while a stripe is away would now pass if it ended in time. `TestAStripeThatIsDownStopsOnlyItsKeys` still wants its first put and its Revoke to succeed at once. Two of the tests lost three tries at what they judge, which is stricter |
+| The imports in `moveThereAndBack` and `TestMovesSurviveInterruptsAndKills` | Their keys are now all objects under `/registry/` | **Weaker for imports.** The new rule is only the export's. Other keys are still imported by the tests of locks and leases, but no longer while they are being written |
+| `forgotten_test.go` and `forgottenparts_test.go`, on a holder's memory of 4,096 expired parts | Deleted | **Justified for routers,** which no longer ask. The state still keeps that memory in version 10, for old logs. `expiredparts_test.go` and two tests of rejoining cover it, but none overflows it in a log that f84e26c8 wrote |
+| `TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry` | 22ef8551 stands in place of 5fccd61 | One release is swapped for another, though both could run |
+
+## A rule has changed
+
+| Rule | Tests | Verdict |
+|---|---|---|
+| No lease is renewed across a recovery | Those that expected a renewal in `leaseparts`, `operate` and `faults` expect the refusal | As strict. Each still checks that the lease lives and keeps its keys. The check of a restore under load now also fails on a renewal |
+| The same | `redated_test.go` had two markers | They pin the later revision, and require the waiter's lease to be unrenewable. That Lock refuses such a lease is tested on real processes |
+| A lease ends at one revision | `TestAStripeThatIsDownStopsOnlyItsKeys` and `TestARevokeStopsNoWatchIf...` expect a watch to wait. The tests of the probes are deleted | Justified. They also require both deletes in one revision, and that the watch goes on before the Revoke. `TestANewRouterFollowsAStripesLastReplica` no longer kills a second stripe whole, which would now stop its watch |
+| Version 9 is not spoken | The markers "before finalize" are assertions or gone, and so are the 11 tests of `--together` | Justified. Every release is now upgraded by a full stop, with a denial and `finalize`. The roll from f84e26c8 must also fail no write, which is new. No full stop is tested under load, but `TestFilesOfAnEarlierBuildOpen` kills each release under one |
+| A restore has the newest version | `TestAnExtractFromAfterFinalizingHasTheNewVersion` is deleted | Justified. Eight restores of earlier releases' backups and archives must have it |
+| A shared certificate cannot be shut out | `TestAReplaceShutsOutNoCertificateThatMachinesShare` expects exit 1 | Justified. The members must still get in |
+| A proxy's Compact is refused | A marker is an assertion, and one test has one shard | Stricter |
+| A live export takes only objects | The tests of order, versions and pacing are deleted. Those of locks go through a snapshot | Justified. The snapshot's test wants identical keys, where the old ones wanted only their order |
+| The same | `TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL` expects a refusal, and then a right second run | Justified, though it is a refusal of something that worked. The changelog has it |
+| An import asks an apiserver | Eight tests of guesses are replaced by three, of which one has real apiservers | Justified. The two markers' cases are now refused |
+| Direct writes need no apiserver | `AllFreeze` is deleted, and two rows on findings that expire | Justified for a frozen apiserver. **But they also covered one that only the gateway cannot reach,** and [that became an open door](the-record-after-f84e26c8.md) |
+| The same | `RevokedRole` freezes the apiservers after the revocation | It now takes any failure within 1 s for a pass. `TestRenewalsNeedNoAPIServer` is its control |
+| `vouch` needs consent, and `kube-flags` refuses distant routers | Tests pass the flags | As strict. The refusals have checks of their own |
+
+## The test was wrong, or only its setting changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAFailoverAfterAMissedMove` | 30 seeds for one. Its filter passes an append that the follower must refuse, and the restarted follower need only have the members that it leapt to | Sound. Such an append gives the follower nothing, and the move does go on after the leap. Both make each run easier, and the product was mended in the same commit |
+| The simulation's "a stripe does not know lease N" | It counts the clocks' jumps since the grant | Sound. The history's own check of leases already did |
+| The striped simulation | It finalizes after revision 20, not 200 | Stricter, since it now meets version 11. It has less time at version 10 |
+| `TestAQuietTenantPassesCallersThatRetryAtOnce` | It accepts no time-out, and bounds the wait again | Stricter |
+| `TestAClientThatMayNotDeleteMovesNoNewKeyAfterAnUpgrade` | 500 tries in place of a marker that tried until it showed | Fair. Nobody has counted the tries that the old bug needed |
+| Tests that run a cluster | Each waits for cores of its own, so the relay tests need no run apart | Loads and limits are the same. But starvation by neighbours has shown bugs before, and now happens less |
