@@ -26,6 +26,13 @@ func (r *rig) nodeNumber(i int) client {
 	return node
 }
 
+// slowNode returns a node that takes little of an answer which it does not read.
+func (r *rig) slowNode(i int) client {
+	node := r.client(issue(r.ca, time.Hour, fmt.Sprint("system:node:", i), "system:nodes"))
+	node.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 10_000}
+	return node
+}
+
 // heapOfGateway returns the live bytes that the gateway's code has allocated, by their stacks. It needs a MemProfileRate of 1.
 func heapOfGateway() map[[32]uintptr]int64 {
 	live := map[[32]uintptr]int64{}
@@ -136,11 +143,13 @@ func TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull(t *testing.T) {
 	r := newRig(t)
 	r.options.Memory = 8 << 20
 	r.start(r.apiserver(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(stream) }))
-	slow := r.node()
-	slow.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerStream: 10_000}
+	var nodes []client
+	for i := range watches / 2 {
+		nodes = append(nodes, r.slowNode(i))
+	}
 	var bodies []io.ReadCloser
-	for range watches {
-		bodies = append(bodies, slow.open(watchPath))
+	for i := range watches {
+		bodies = append(bodies, nodes[i/2].open(watchPath))
 	}
 	eventually(t, "the excess to be ended", func() bool {
 		var ended dto.Metric

@@ -2,8 +2,11 @@ package gateway
 
 import (
 	"crypto/tls"
+	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,4 +60,29 @@ func TestRefusalsThatAreNotReadTakeRoom(t *testing.T) {
 	}
 	response.Body.Close()
 	eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
+}
+
+func TestAStrangerWhoseListsNeverArriveStopsNoNodesList(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.options.Memory = 64 << 20
+	r.start(r.apiserver(nil))
+	stranger := r.client(nil)
+	stranger.call("GET", "/api", "").want(t, 200)
+	var lists sync.WaitGroup
+	t.Cleanup(lists.Wait)
+	var refused atomic.Int64
+	for range 200 {
+		body, unwritten := io.Pipe()
+		defer unwritten.Close()
+		list := stranger.request("GET", "/api/v1/pods", body)
+		list.ContentLength = 1
+		lists.Go(func() {
+			if stranger.do(list).status == http.StatusTooManyRequests {
+				refused.Add(1)
+			}
+		})
+	}
+	eventually(t, "the stranger to have all that it can", func() bool { return refused.Load() > 0 })
+	r.node().call("GET", "/api/v1/namespaces/shop/configmaps?fieldSelector=metadata.name%3Dkube-root-ca.crt", "").want(t, 200)
 }

@@ -41,7 +41,10 @@ type ledger struct {
 	held map[uint64]holding
 }
 
-type holding struct{ bytes, urgentBytes int64 }
+type holding struct {
+	bytes, urgentBytes int64
+	bytesFor           [uses]int64
+}
 
 // New returns a room of the given bytes and open files.
 func New(size, files int64) *Room {
@@ -62,10 +65,14 @@ type Claim struct {
 }
 
 // Take reports whether there was room. No account gets more than a quarter of the bytes, beside its first urgent claims.
+// Nor does one that has a quarter of a use's part get more of that, or it could keep all others from listing.
 func (r *Room) Take(c Claim) bool {
 	all, files, own := r.add(c, 1)
 	fits := all <= r.size-r.size/8 && own.bytes <= r.size/4 || c.Urgent && own.urgentBytes <= mostUrgentBytes && all <= r.size
-	fits = fits && r.takenFor[c.Use].Load() <= r.part(c.Use)
+	if c.Use != Request {
+		heldBefore := own.bytesFor[c.Use] - c.Bytes // since one claim can be over a quarter of a small part
+		fits = fits && r.takenFor[c.Use].Load() <= r.part(c.Use) && heldBefore < r.part(c.Use)/4
+	}
 	if !fits || c.Files > 0 && files > r.mostFiles {
 		r.Give(c)
 		return false
@@ -81,6 +88,7 @@ func (r *Room) add(c Claim, sign int64) (all, files int64, own holding) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	own = l.held[c.Account]
+	own.bytesFor[c.Use] += sign * c.Bytes
 	if own.bytes += sign * c.Bytes; c.Urgent {
 		own.urgentBytes += sign * c.Bytes
 	}

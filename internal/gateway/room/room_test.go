@@ -53,3 +53,21 @@ func TestOneAccountCannotFillTheLastEighth(t *testing.T) {
 		t.Error("another's urgent claim is refused")
 	}
 }
+
+func TestAnAccountGetsAQuarterOfEachPart(t *testing.T) {
+	for use := Watch; use < uses; use++ {
+		r := New(1<<10, 0)
+		for account := range uint64(5) {
+			granted, want := int64(0), r.part(use)/4
+			for r.Take(Claim{Account: account, Use: use, Bytes: 1}) {
+				granted++
+			}
+			if account == 4 {
+				want = 0
+			}
+			if granted != want {
+				t.Errorf("for use %d, account %d got %d bytes, want %d", use, account, granted, want)
+			}
+		}
+	}
+}
