@@ -75,6 +75,7 @@ For the same reason, only refusals in a row become an objection to an apiserver.
 ## Tests
 
 `TestClearanceFollowsItsModel` plays seeded histories on a fake clock: rules, restores, outages, restarts, reloads, and apiservers that are slow, shedding, frozen or gone. It judges both ways four times a second.
+An early version passed 200 seeds. We then broke the code in eight ways, such as ignoring roles or letting silence drop a finding, and its usual eight seeds caught each. Unseen deletions were caught by only one seed.
 `TestRenewalsNeedNoAPIServer` does the four faults with real apiservers. `TestDirect` compares the two new refusals with an apiserver's.
 
 ## Measured
@@ -88,6 +89,6 @@ For this we added a fault that is too costly to keep: 400 callers read the apise
 | Stopped for nine tenths of the time | 40 s | 11 ms | 6.3 ms | 0 |
 | Frozen | 40 s | 77 ms | 6.8 ms | 0 |
 | Restarting again and again | 40 s | 15 ms | 6.5 ms | 17 before the fix for tokens, and 0 after it |
-| Gone | 5 min | 21 ms | | 0 |
+| Gone | 5 min | 21 ms | 35 ms, beside three other test runs on its cores | 0 |
 
 The medians were 2 to 3 ms. The second run suggests that the two figures over 25 ms were the disk's, but no run on a quiet disk has shown that.
