@@ -160,7 +160,7 @@ func (f *framed) Received(data []byte, last bool) {
 }
 
 // passEvents ends a watch whose caller is behind, if there is no room for what that has yet to take.
-// client-go drops an event that is cut short, and resumes after the last whole one.
+// client-go drops an event that is cut short, and resumes after the last whole one. Before 1.33 it lists again if that was in protobuf.
 func (f *framed) passEvents(data []byte, last bool) {
 	if f.cut {
 		return
@@ -174,7 +174,7 @@ func (f *framed) passEvents(data []byte, last bool) {
 	if !f.unread.haveRoom() {
 		f.cut = true
 		f.metrics.slowWatches.Inc()
-		f.stream.Truncate()
+		f.stream.Truncate(apicall.ShortestWatch - time.Since(f.began))
 		f.relay.Load().Cancel()
 	}
 }

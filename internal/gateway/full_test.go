@@ -33,6 +33,13 @@ func (r *rig) slowNode(i int) client {
 	return node
 }
 
+// slowWatches returns how many were ended for lack of room.
+func (r *rig) slowWatches() float64 {
+	var ended dto.Metric
+	_ = r.handler.metrics.slowWatches.Write(&ended) // a counter's cannot fail
+	return ended.GetCounter().GetValue()
+}
+
 // heapOfGateway returns the live bytes that the gateway's code has allocated, by their stacks. It needs a MemProfileRate of 1.
 func heapOfGateway() map[[32]uintptr]int64 {
 	live := map[[32]uintptr]int64{}
@@ -151,10 +158,7 @@ func TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull(t *testing.T) {
 	for i := range watches {
 		bodies = append(bodies, nodes[i/2].open(watchPath))
 	}
-	eventually(t, "the excess to be ended", func() bool {
-		var ended dto.Metric
-		return r.handler.metrics.slowWatches.Write(&ended) == nil && ended.GetCounter().GetValue() == watches-places
-	})
+	eventually(t, "the excess to be ended", func() bool { return r.slowWatches() == watches-places })
 	if r.handler.room.Take(room.Claim{Use: room.UnreadWatch, Bytes: 64 << 10}) {
 		t.Error("watches were ended though there was room")
 	}
@@ -168,4 +172,21 @@ func TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull(t *testing.T) {
 	}
 	reading.Wait()
 	eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
+}
+
+func TestAWatchThatIsBehindAtOnceIsNotEndedWithinASecond(t *testing.T) {
+	t.Parallel()
+	r := before(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 1<<20)) })
+	for account := uint64(0); r.handler.room.Take(room.Claim{Account: account, Use: room.UnreadWatch, Bytes: 64 << 10}); {
+		account++
+	}
+	full, began := r.handler.room.Full(), time.Now()
+	body := r.slowNode(0).open(watchPath)
+	defer body.Close()
+	eventually(t, "the watch to be cut", func() bool { return r.slowWatches() == 1 })
+	_, err := io.ReadAll(body)
+	if took := time.Since(began); err != nil || took < time.Second {
+		t.Errorf("it ended after %v with %v, so an informer that has had no whole event lists again", took, err)
+	}
+	eventually(t, "its room to be free", func() bool { return r.handler.room.Full() == full })
 }

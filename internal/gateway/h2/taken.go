@@ -139,13 +139,13 @@ func (s *Stream) Abort() {
 	}
 }
 
-// Truncate ends the body cleanly with what has been sent, and drops the rest. It does nothing if the stream has been released.
-func (s *Stream) Truncate() {
+// Truncate drops what has not been sent of the body, and ends it cleanly after a delay. It does nothing if the stream has been released.
+func (s *Stream) Truncate(delay time.Duration) {
 	s.conn.mu.Lock()
 	defer s.conn.unlock()
 	if s.conn.streams[s.id] == s {
-		s.finished, s.unsent = true, nil
-		s.sendLocked(nil)
+		s.finished, s.unsent = false, nil
+		time.AfterFunc(delay, func() { s.Write(nil, true) })
 	}
 }
 

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,21 +48,27 @@ func (r *Relay) moveIfSurplus() {
 
 func (s *Set) keepWatchesEven(ctx context.Context) {
 	for pause.For(ctx, evenEvery) {
-		var ready []*watchLoad
-		for _, server := range s.servers {
-			load := &server.watches
-			if !server.General || !server.Ready() {
-				load.readySince = time.Time{}
-				load.surplus.Store(0)
-				continue
-			}
-			if load.readySince.IsZero() {
-				load.readySince = time.Now()
-			}
-			ready = append(ready, load)
-		}
-		planMoves(ready)
+		s.evenWatches()
 	}
+}
+
+// evenWatches leaves out an apiserver that is less healthy than another, since no watch would resume there.
+func (s *Set) evenWatches() {
+	var ready []*watchLoad
+	for _, server := range s.servers {
+		load := &server.watches
+		passedOver := slices.ContainsFunc(s.servers, func(o *Server) bool { return o.General && o.Ready() && HealthiestFirst(o, server) < 0 })
+		if !server.General || !server.Ready() || passedOver {
+			load.readySince = time.Time{}
+			load.surplus.Store(0)
+			continue
+		}
+		if load.readySince.IsZero() {
+			load.readySince = time.Now()
+		}
+		ready = append(ready, load)
+	}
+	planMoves(ready)
 }
 
 // planMoves sets each apiserver's surplus for one round.
