@@ -184,8 +184,8 @@ func TestSlowAPIServersLeaveCrashingPodsOnlyATrickleOfTurns(t *testing.T) {
 	for range manySlow {
 		turns.StatusWasSlow(start)
 	}
-	for i := range long / (10 * time.Millisecond) {
-		now := start.Add(i * 10 * time.Millisecond)
+	for i := range int(long / (10 * time.Millisecond)) {
+		now := start.Add(time.Duration(i) * 10 * time.Millisecond)
 		turns.StatusWasSlow(now)
 		if turns.Patch(now, Pod(i%pods), patch, idle) != PutOff {
 			passed++
