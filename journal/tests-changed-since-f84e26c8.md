@@ -39,6 +39,6 @@ No existing test gained a skip, a replay or a longer limit. Two new ones skip th
 | `TestAFailoverAfterAMissedMove` | 30 seeds for one. Its filter passes an append that the follower must refuse, and the restarted follower need only have the members that it leapt to | Sound. Such an append gives the follower nothing, and the move does go on after the leap. Both make each run easier, and the product was mended in the same commit |
 | The simulation's "a stripe does not know lease N" | It counts the clocks' jumps since the grant | Sound. The history's own check of leases already did |
 | The striped simulation | It finalizes after revision 20, not 200 | Stricter, since it now meets version 11. It has less time at version 10 |
-| `TestAQuietTenantPassesCallersThatRetryAtOnce` | It accepts no time-out, and bounds the wait again | Stricter |
+| `TestAQuietTenantPassesCallersThatRetryAtOnce` | It accepts no time-out, and bounds the wait again | Stricter. The bound is on the median of nine puts or more, and counts retries, so one slow put or a slower router still passes |
 | `TestAClientThatMayNotDeleteMovesNoNewKeyAfterAnUpgrade` | 500 tries in place of a marker that tried until it showed | Fair. Nobody has counted the tries that the old bug needed |
-| Tests that run a cluster | Each waits for cores of its own, so the relay tests need no run apart | Loads and limits are the same. But starvation by neighbours has shown bugs before, and now happens less |
+| Tests that run a cluster | Each waits for cores of its own, so the relay tests need no run apart | Loads and limits are the same. No way to a deadlock was found, within a package or between two. But starvation by neighbours has shown bugs before, and now happens less |
