@@ -64,7 +64,8 @@ func optional(resource string) bool { return strings.HasSuffix(resource, "/mutat
 func followAdmission(ctx context.Context, o Options) *admission {
 	a := &admission{
 		namespaces: startMirror(ctx, o, "/api/v1/namespaces", func(o *object) (labels.Set, bool) {
-			return o.Metadata.Labels, o.Metadata.DeletionTimestamp == nil
+			named := labels.Set{core.LabelMetadataName: o.Metadata.Name} // which an apiserver adds as it reads, so old namespaces are stored without it
+			return labels.Merge(o.Metadata.Labels, named), o.Metadata.DeletionTimestamp == nil
 		}),
 		quotas: startMirror(ctx, o, "/api/v1/resourcequotas", countedBy),
 	}
