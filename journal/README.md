@@ -24,6 +24,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [timing-every-call](timing-every-call.md): Every call is timed beside etcd, and the worst ratio is fixed first.
 - [under-a-real-apiserver](under-a-real-apiserver.md): A real kube-apiserver showed what the store's own tests had not.
 - [a-drill-of-kubelets](a-drill-of-kubelets.md): A second drill reports what client-go nodes see through a real control plane.
+- [nodes-with-pods](nodes-with-pods.md): The drill's nodes got pods, and were compared with a real kubelet.
+- [nodes-with-pods-timed](nodes-with-pods-timed.md): f84e26c8, split etcd and the newer gateway carried nodes with pods.
+- [calling-as-an-apiserver](calling-as-an-apiserver.md): The store's drill got clientv3, an apiserver's bounds, and packet loss.
+- [where-six-cores-go](where-six-cores-go.md): Under stock clients the flood gets a third of the drill's figure, since Leases and pods take the cores.
 
 ## The gateway
 
@@ -42,6 +46,11 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [what-clients-send](what-clients-send.md): Tokens, reads of Leases and more shapes are served directly, and a real kubelet was run.
 - [describing-in-a-flood](describing-in-a-flood.md): The gateway tells an apiserver where one object's Events are.
 - [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.
+- [renewals-without-apiservers](renewals-without-apiservers.md): Rules come from the store, and settings outlast an apiserver's silence.
+- [the-cost-of-the-gateways-checks](the-cost-of-the-gateways-checks.md): They cost an apiserver a fifth as much, where the aim was a tenth.
+- [a-full-gateway](a-full-gateway.md): A watch counts as what it costs, and gateways send their excess to each other.
+- [crashing-pods-statuses](crashing-pods-statuses.md): A crash loop's repeats are refused at once while other statuses wait.
+- [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
 
 ## etcd's API
 
@@ -59,6 +68,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [sealing-a-restricted-revoke](sealing-a-restricted-revoke.md): A restricted client's Revoke holds back puts while its keys are checked.
 - [large-reads](large-reads.md): Lists are fetched in pages, within a bound on memory.
 - [assumptions](assumptions.md): These behaviours of others' code carry our promises.
+- [leases-across-a-recovery](leases-across-a-recovery.md): No TTL lease is renewed across a restore or recovery.
+- [one-revision-for-a-leases-end](one-revision-for-a-leases-end.md): Watches wait for a stripe, so that a lease's end has one revision.
 
 ## Watches
 
@@ -199,6 +210,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [continuous-backup](continuous-backup.md): An archive has full copies and each second's changes, in a chain that its names spell out.
 - [who-is-slow](who-is-slow.md): A router logs the slowest request of each second and one of a random tenant, and only the ten heaviest tenants have metrics.
 - [alerts-seen-to-fire](alerts-seen-to-fire.md): The alerts were evaluated by a real Prometheus.
+- [dropping-version-9](dropping-version-9.md): What went with it, and why a recovery takes the newest version.
+- [the-first-steps-give-the-safe-layout](the-first-steps-give-the-safe-layout.md): `kube-flags` refuses distant routers, and `plan` asks about disks.
+- [back-to-etcd-by-snapshot](back-to-etcd-by-snapshot.md): Only etcd's own file can keep a lock's revisions.
+- [an-import-leaves-etcd-able-to-start](an-import-leaves-etcd-able-to-start.md): Every order that takes its quorum away has a window with no store and no call-off.
 
 ## Checks and reviews
 
@@ -228,6 +243,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-test-that-counted-a-repeated-put](a-test-that-counted-a-repeated-put.md): One test was wrong, and the store right.
 - [a-suspected-wrong-proclaimed-value](a-suspected-wrong-proclaimed-value.md): One suspected wrong value was not reproduced.
 - [failures-that-were-never-explained](failures-that-were-never-explained.md): Four stalls have no proven cause.
+- [nine-limits-checked](nine-limits-checked.md): Eight bugs are beyond any store, and a ninth only looked so.
+- [tests-changed-since-f84e26c8](tests-changed-since-f84e26c8.md): Each changed test was reviewed by someone who had not written it.
+- [the-record-after-f84e26c8](the-record-after-f84e26c8.md): Each fix was tried independently, and calls were recorded under faults.
+- [cores-for-each-test](cores-for-each-test.md): Each test that runs a cluster holds the cores that it needs.
 
 ## Earlier measurements
 
