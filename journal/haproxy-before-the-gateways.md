@@ -14,7 +14,7 @@ The manual asked for "a load balancer that checks `/readyz` and resets connectio
 | Answers 503, since it is stopping | Resets them, which undoes its spreading of ended watches over 30 s | Sends it no new ones. `error-status L7OKC` does that for any status, and `disable-on-404` for only one |
 | Answers 503, since no apiserver is ready | Resets every node of the cluster, and then closes each new connection. client-go takes that for a watch that ended at once, and lists | Keeps them, and falls back on a backend that checks `/livez`, so that watches still get the gateway's 429 |
 
-The price is that HAProxy does not move the nodes of a gateway that alone has lost its apiservers. It cannot reset on one 503 and not on all.
+The price is that HAProxy does not move the nodes of a gateway that alone has lost its apiservers. It cannot reset on one 503 and not on all. [The gateway moves them itself](bugs/nodes-stay-at-a-gateway-that-cannot-renew.md).
 
 HAProxy on every node would leave no load balancer to vanish, but 60,000 nodes would send each gateway 120,000 checks a second. So it is central, and [the kubelet's variables](../deploy/kubelet-gateway.conf) cover its own machine.
 

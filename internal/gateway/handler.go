@@ -58,6 +58,7 @@ type handler struct {
 	leaving                    atomic.Bool
 	crowded                    atomic.Bool // it is nearly full, and other gateways have room
 	isolated                   atomic.Bool // it has no apiserver, and other gateways have
+	renewed                    atomic.Bool // an apiserver has renewed a Lease since the balancer last looked
 }
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {

@@ -46,6 +46,7 @@ func (g *Gateway) balanceLoad(ctx context.Context) {
 			return
 		}
 		b.leaveIfIsolated(ctx)
+		b.leaveIfStranded()
 	}
 }
 
@@ -55,6 +56,7 @@ type balancer struct {
 	roster     *balance.Roster
 	mover      balance.Mover
 	isolation  isolatedWatch
+	stranding  balance.Stranding
 	full, deaf bool // as last logged: it is nearly full, and it cannot hear the other gateways
 }
 

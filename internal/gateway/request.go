@@ -201,6 +201,9 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	r.callers.Answered(r.caller, status, r.renews())
 	r.turn.Leave(served && (!r.inTurn || r.Kind == apicall.Status)) // so is a GET among PATCHes
 	r.pass.End(fromTheStore(status) && !query.Has("dryRun"))
+	if r.renews() && served {
+		r.renewed.Store(true)
+	}
 	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
