@@ -8,3 +8,4 @@ A namespace that was last written before Kubernetes 1.21 is stored without that 
 **Fix.** The gateway adds the label too. It already takes a missing selector to match everything, and we know of no other default in the fields that it reads.
 
 **Test.** `TestANamespaceThatIsStoredWithoutItsNameLabelStillMatchesAWebhook`.
+We also put such a namespace into a running store once. With the fix the gateway forwarded its Event, and an apiserver of 1.34 refused that by a policy that selects the label.
