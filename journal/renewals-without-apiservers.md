@@ -43,7 +43,7 @@ A RoleBinding in `kube-node-lease` no longer counts, so such a cluster is forwar
 
 ## Settings
 
-An apiserver that answers nobody applies its settings to nobody, so its silence changes no finding, for or against. Three cases took thought.
+An apiserver that answers nobody applies its settings to nobody, so its silence changes no finding, for or against. We missed [one that is silent only to the gateway](bugs/a-cut-off-gateway-writes-by-old-settings.md). Three other cases took thought.
 
 - **An apiserver that has left for good** must not pass or block for ever. One that is not ready stops counting once another has answered a minute later than it did. While all are silent, no such time passes.
 - **An answer with no evidence,** such as 403 for the metrics, is not silence. But an apiserver that is starting gives those too. It becomes an objection after 5 s of readiness.

@@ -86,6 +86,10 @@ func (b *rulebook) Changes(context.Context, string, int64) (store.Changes, error
 	return store.Changes{}, store.ErrDenied
 }
 
+func (b *rulebook) APIServerLeases(context.Context) (map[string]store.Copy, error) {
+	return nil, store.ErrDenied
+}
+
 func (b *rulebook) HasNamespaces(context.Context) (bool, error) { return true, nil }
 
 // clearing starts a clearance for Events, and returns whether it clears one in the rulebook's namespace.

@@ -22,6 +22,7 @@
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	audit.go       keeps which writes its audit policy is known to leave out
 //	bearers.go     asks whose each token is
+//	cutoff.go      ends the findings if apiservers are silent only to this gateway
 //
 // Findings are kept only in memory, so a gateway that starts while no apiserver answers clears nothing. See journal/renewals-without-apiservers.md.
 package clearance
@@ -98,6 +99,7 @@ type Clearance struct {
 	Ops []Op
 
 	inspectors []*inspector
+	cutoff     *cutoff
 	admission  *admission
 	roles      func() *roles // which are followed from the first call on
 	refusal    func(Resource) error
@@ -123,6 +125,7 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 			c.Ops = append(c.Ops, op)
 		}
 	}
+	c.cutoff = followCutoff(ctx, o.Store)
 	c.admission = followAdmission(ctx, o)
 	c.roles = sync.OnceValue(func() *roles { return followRoles(ctx, o) })
 	for _, server := range o.APIServers {
@@ -186,6 +189,9 @@ func (c *Clearance) undecided(op Op) bool {
 
 // publish sums the evidence up in verdicts, and logs each change.
 func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
+	for _, i := range c.inspectors {
+		c.cutoff.noteContact(i.lastContact())
+	}
 	for _, op := range c.Ops {
 		files := c.files.Load()
 		sum := c.sum(op, files)
@@ -207,6 +213,7 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 // sum returns the weakest evidence for an op.
 func (c *Clearance) sum(op Op, files *rules) evidence {
 	byRole, fault := c.judgeAPIServers(op, files)
+	fault = cmp.Or(fault, c.cutoff.fault(op.Resource()))
 	switch {
 	case fault != nil:
 		return weakest(files.evidence(op), evidence{err: fault})

@@ -31,10 +31,11 @@ type inspector struct {
 	files   *atomic.Pointer[rules]
 	policy  atomic.Pointer[auditPolicy] // nil until its metrics have been read. Only other settings replace it
 
-	mu       sync.Mutex
-	heardAt  time.Time // when it last answered a check
-	general  finding   // that it runs a compared release, and answers all the questions
-	findings [opCount]opFindings
+	mu          sync.Mutex
+	heardAt     time.Time // when it last answered a check
+	concludedAt time.Time // when it last gave a check the evidence that it asked for
+	general     finding   // that it runs a compared release, and answers all the questions
+	findings    [opCount]opFindings
 }
 
 type opFindings struct {
@@ -67,6 +68,19 @@ func (i *inspector) learn(f *finding, err error) {
 	if concluded(err) || withheld(err) {
 		i.heardAt = time.Now()
 	}
+	if concluded(err) {
+		i.concludedAt = time.Now()
+	}
+}
+
+// lastContact is now, if the apiserver is ready. One that only refuses the gateway is no contact.
+func (i *inspector) lastContact() time.Time {
+	if i.server.Ready() {
+		return time.Now()
+	}
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.concludedAt
 }
 
 // repeat makes a check again and again, until ctx ends. The check reports whether it has concluded.

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/authentication/user"
 
@@ -32,6 +33,7 @@ const (
 	frozen    condition = "frozen"    // requests hang
 	gone      condition = "gone"      // connections are refused
 	beginning condition = "beginning" // it has just started, and answers 403
+	cutOff    condition = "cut off"   // it serves others, and the gateway's requests hang. Deep overload looks the same
 )
 
 // A flaw is a setting under which nothing may be written directly.
@@ -60,6 +62,7 @@ type modelAPIServer struct {
 	flaw         flaw
 	starts       int
 	metricsReads int
+	renewedAt    time.Time // its own Lease, or zero if it has not since it started
 }
 
 func (a *modelAPIServer) String() string { return a.name }
@@ -74,6 +77,27 @@ func (a *modelAPIServer) state() (condition, flaw, int) {
 func (a *modelAPIServer) Ready() bool {
 	condition, _, _ := a.state()
 	return condition == well || condition == slow || condition == shedding
+}
+
+// runs reports whether the apiserver serves anybody.
+func (a *modelAPIServer) runs() bool {
+	condition, _, _ := a.state()
+	return condition != frozen && condition != gone
+}
+
+// keepLease renews the apiserver's own Lease if that is due.
+func (a *modelAPIServer) keepLease() {
+	if !a.runs() || time.Since(a.renewedAt) < 10400*time.Millisecond {
+		return
+	}
+	a.renewedAt = time.Now()
+	_, flaw, starts := a.state()
+	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "spec": {"holderIdentity": "%d", "renewTime": %q}}`,
+		starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
+	if flaw == encrypts {
+		value = []byte("k8s:enc:aesgcm:v1:a:")
+	}
+	a.store.setLease(a.name, value)
 }
 
 // reach returns once the apiserver would serve a request, or with the request's failure.

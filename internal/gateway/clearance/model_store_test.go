@@ -1,6 +1,7 @@
 package clearance
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -23,6 +24,8 @@ type modelStore struct {
 	historyFrom int64
 	objects     map[modelKey]modelObject
 	history     []modelChange
+	leases      map[string]store.Copy // the apiservers' own, which have a shard and revisions of their own
+	leasesFault error
 }
 
 type modelKey struct{ resource, name string }
@@ -115,6 +118,19 @@ func (s *modelStore) Revision(ctx context.Context, _ string) (revision int64, _ 
 }
 
 func (s *modelStore) HasNamespaces(context.Context) (bool, error) { return true, nil }
+
+func (s *modelStore) APIServerLeases(ctx context.Context) (leases map[string]store.Copy, fault error) {
+	err := s.read(ctx, func() { leases, fault = maps.Clone(s.leases), s.leasesFault })
+	return leases, cmp.Or(err, fault)
+}
+
+func (s *modelStore) setLease(name string, value []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.down {
+		s.leases[name] = store.Copy{Value: value, Revision: s.leases[name].Revision + 1}
+	}
+}
 
 func (s *modelStore) listLocked(resource string) any {
 	var items []json.RawMessage

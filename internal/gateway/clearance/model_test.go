@@ -17,6 +17,8 @@ import (
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apiserver/pkg/authentication/user"
+
+	"example.com/keyspace.git/internal/gateway/store"
 )
 
 var modelSeeds = flag.Uint64("seeds", 8, "how many histories TestClearanceFollowsItsModel plays")
@@ -44,6 +46,7 @@ type world struct {
 	t          *testing.T
 	store      *modelStore
 	apiservers []*modelAPIServer
+	stranger   *modelAPIServer // which the gateway is not given
 	clearance  *Clearance
 	began      time.Time
 
@@ -57,12 +60,14 @@ type world struct {
 	rulesChanged        time.Time
 	rulesKnown          bool
 
+	unheard unheardTimes
+
 	judged map[string]int
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
-		Rand: rand.New(rand.NewPCG(seed, 0)), t: t, began: time.Now(), store: &modelStore{encrypted: seed%4 == 3, objects: map[modelKey]modelObject{}},
+		Rand: rand.New(rand.NewPCG(seed, 0)), t: t, began: time.Now(), store: &modelStore{encrypted: seed%4 == 3, objects: map[modelKey]modelObject{}, leases: map[string]store.Copy{}},
 		obstacles: map[obstacle]bool{}, unwell: map[*modelAPIServer]time.Time{}, answered: map[*modelAPIServer]time.Time{},
 		knownGood: map[*modelAPIServer]bool{}, knownBad: map[*modelAPIServer]bool{}, judged: map[string]int{},
 	}
@@ -73,7 +78,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 	for i := range 2 {
 		a := &modelAPIServer{name: fmt.Sprint("apiserver ", i), store: w.store, byRole: seed%2 == 1, condition: well}
 		w.apiservers, w.unwell[a] = append(w.apiservers, a), w.began
+		a.keepLease()
 	}
+	w.stranger = &modelAPIServer{name: "the controllers' apiserver", store: w.store, condition: gone}
 	return w
 }
 
@@ -156,6 +163,9 @@ func (w *world) setFlaw(a *modelAPIServer, f flaw, restarts int) {
 		w.knownGood[a], w.knownBad[a], w.unwell[a] = false, false, time.Now()
 	}
 	a.flaw, a.starts = f, a.starts+restarts
+	if restarts > 0 {
+		a.renewedAt = time.Time{}
+	}
 }
 
 func (w *world) restart(a *modelAPIServer, f flaw) {
@@ -176,6 +186,7 @@ func (w *world) pass(d time.Duration) {
 		time.Sleep(tick)
 		synctest.Wait()
 		w.observe()
+		w.observeUnheard()
 		w.judge(CreateEvent, "shop", "")
 		w.judge(UpdateLease, core.NamespaceNodeLease, "a")
 	}
@@ -193,7 +204,7 @@ func (w *world) observe() {
 		if condition != well {
 			w.unwell[a] = now
 		}
-		if condition != frozen && condition != gone {
+		if condition != frozen && condition != gone && condition != cutOff {
 			w.answered[a] = now
 		}
 		if now.Sub(w.unwell[a]) > settingTime && now.Sub(w.storeDown) > settingTime {
@@ -232,9 +243,14 @@ func (w *world) judge(op Op, namespace, name string) {
 		must(false, "a rule forbids it")
 	case objected:
 		must(false, "a setting forbids it")
+	case w.unheard.mustStop(op):
+		must(false, "an apiserver that it cannot examine has run for too long")
+	case w.unheard.mayStop(op):
 	case !allGood || !w.rulesKnown || now.Sub(w.forbidden[op]) < time.Second || now.Sub(w.storeDown) < 3*time.Second:
 	case slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool { return w.unwell[a] != now }):
 		must(true, "all is in order")
+	case w.unheard.ran > settingTime:
+		must(true, "the apiservers may be only overloaded")
 	default:
 		must(true, "only the apiservers are unwell")
 	}
@@ -325,11 +341,12 @@ func TestClearanceFollowsItsModel(t *testing.T) {
 				for range 20 {
 					w.step()
 				}
+				w.loseTheAPIServers(seed)
 			})
 		})
 	}
 	t.Log(judged)
-	if len(judged) != 4 {
+	if len(judged) != 6 {
 		t.Errorf("some kind of moment was never judged")
 	}
 }

@@ -34,4 +34,6 @@ type Store interface {
 	Revision(ctx context.Context, resource string) (int64, error)
 	// HasNamespaces reports whether any cluster keeps its namespaces here. One replica can answer that.
 	HasNamespaces(context.Context) (bool, error)
+	// APIServerLeases reads the Leases that apiservers keep for themselves, by their names.
+	APIServerLeases(context.Context) (map[string]store.Copy, error)
 }

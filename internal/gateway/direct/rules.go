@@ -20,6 +20,11 @@ func (s storedRules) Revision(ctx context.Context, resource string) (int64, erro
 	return s.unified.Revision(ctx, s.prefix+resource+"/")
 }
 
+func (s storedRules) APIServerLeases(ctx context.Context) (map[string]store.Copy, error) {
+	all, err := s.unified.Changes(ctx, s.prefix+"leases/kube-system/apiserver-", 0)
+	return all.Written, err
+}
+
 func (s storedRules) HasNamespaces(ctx context.Context) (has bool, err error) {
 	peeked := make(chan struct{})
 	s.unified.Peek(ctx, s.prefix+"namespaces/"+probeNamespace, func(found store.Copy, failure error) {

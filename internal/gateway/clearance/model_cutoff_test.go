@@ -1,0 +1,172 @@
+package clearance
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/store"
+)
+
+// The manual's time for which renewals go on beside an apiserver that the gateway cannot examine.
+const renewalTime = 10 * time.Minute
+
+// unheardTimes say what has truly happened since one of the gateway's apiservers was last ready.
+type unheardTimes struct {
+	away, ran      time.Duration // in all, and while any apiserver ran
+	encrypted      bool          // one that ran encrypted Leases
+	uptime         map[*modelAPIServer]time.Duration
+	longest        time.Duration // for which one has run with no break
+	encryptingTime time.Duration // the same, of those that encrypt
+}
+
+// observeUnheard also has the apiservers renew their Leases.
+func (w *world) observeUnheard() {
+	u := &w.unheard
+	if u.uptime == nil || slices.ContainsFunc(w.apiservers, (*modelAPIServer).Ready) {
+		*u = unheardTimes{uptime: map[*modelAPIServer]time.Duration{}}
+	}
+	all := append(slices.Clip(w.apiservers), w.stranger)
+	for _, a := range all {
+		a.keepLease()
+		if !a.runs() {
+			delete(u.uptime, a)
+			continue
+		}
+		u.uptime[a] += tick
+		u.longest = max(u.longest, u.uptime[a])
+		_, flaw, _ := a.state()
+		if flaw == encrypts {
+			u.encrypted = true
+			u.encryptingTime += tick
+		}
+	}
+	u.away += tick
+	if len(u.uptime) > 0 {
+		u.ran += tick
+	}
+}
+
+func (u *unheardTimes) mustStop(op Op) bool {
+	if op.Resource() == Events {
+		return u.longest > settingTime
+	}
+	return u.longest > renewalTime+settingTime || u.encryptingTime > settingTime
+}
+
+func (u *unheardTimes) mayStop(op Op) bool {
+	if op.Resource() == Events {
+		return u.away > 25*time.Second && u.ran > 5*time.Second
+	}
+	return u.ran > renewalTime-time.Minute || u.away > 25*time.Second && u.encrypted
+}
+
+// loseTheAPIServers has one run on with other settings, where the gateway cannot see them. The seed picks how, so that few seeds cover all ways.
+func (w *world) loseTheAPIServers(seed uint64) {
+	w.recover()
+	w.pass(w.upTo(checkEvery))
+	a := oneOf(w, w.apiservers...)
+	for _, each := range w.apiservers {
+		w.become(each, oneOf(w, gone, frozen))
+	}
+	w.pass(oneOf(w, 0, w.upTo(time.Minute)))
+	lasts := settingTime + w.upTo(time.Minute)
+	switch seed % 5 {
+	case 0: // it restarts beyond a cut
+		w.setFlaw(a, audits, 1)
+		w.become(a, cutOff)
+	case 1: // it reloads a file there
+		w.become(a, cutOff)
+		w.pass(w.upTo(time.Minute))
+		w.setFlaw(a, encrypts, 0)
+	case 2: // it restarts with an authorizer that refuses the gateway everything
+		w.setFlaw(a, asksWebhook, 1)
+		w.become(a, beginning)
+	case 3:
+		a = w.stranger
+		w.become(a, well)
+	case 4: // nothing changes, for longer than any overload
+		w.become(a, cutOff)
+		lasts += renewalTime
+	}
+	w.pass(lasts)
+	w.become(a, gone)
+	w.pass(w.upTo(time.Minute))
+	w.setFlaw(a, flawless, 1)
+	w.recover()
+}
+
+// silenceAll returns a world whose gateway has examined both apiservers, which have then frozen.
+func silenceAll(t *testing.T, prepare func(*modelStore)) *world {
+	w := newWorld(t, 0)
+	prepare(w.store)
+	w.startGateway()
+	time.Sleep(settingTime)
+	if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
+		t.Fatal("a write was not cleared")
+	}
+	for _, a := range w.apiservers {
+		w.become(a, frozen)
+	}
+	return w
+}
+
+func TestAnAPIServerIsTakenToRunIfTheStoreCannotShowItsLease(t *testing.T) {
+	for name, prepare := range map[string]func(*modelStore){
+		"the gateway is denied them": func(s *modelStore) { s.leasesFault = store.ErrDenied },
+		"another store has them":     func(s *modelStore) { clear(s.leases) },
+		"this one has an old copy":   func(*modelStore) { time.Sleep(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := silenceAll(t, prepare).clearance
+				time.Sleep(settingTime)
+				if c.InForce(CreateEvent) {
+					t.Error("Events go on")
+				}
+				time.Sleep(renewalTime - 2*settingTime)
+				if !c.InForce(UpdateLease) {
+					t.Error("renewals have stopped early")
+				}
+				time.Sleep(2 * settingTime)
+				if c.InForce(UpdateLease) {
+					t.Error("renewals go on")
+				}
+			})
+		})
+	}
+}
+
+func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := silenceAll(t, func(*modelStore) {})
+		a := w.apiservers[0]
+		w.become(a, beginning)
+		for end := time.Now().Add(renewalTime + time.Minute); time.Now().Before(end); time.Sleep(8 * time.Second) {
+			w.setFlaw(a, flawless, 1)
+			a.keepLease()
+			if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
+				t.Fatalf("a write has stopped after %v", time.Since(w.began))
+			}
+		}
+	})
+}
+
+// The manual lists this among what still needs an apiserver.
+func TestNothingIsClearedWhileTheRulesShardAndAllAPIServersAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := silenceAll(t, func(*modelStore) {})
+		w.store.setDown(true)
+		time.Sleep(ruleTime)
+		if w.clearance.InForce(CreateEvent) || w.clearance.InForce(UpdateLease) {
+			t.Error("a write is cleared by rules that nobody can show")
+		}
+		time.Sleep(time.Minute)
+		w.store.setDown(false)
+		time.Sleep(ruleTime)
+		if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
+			t.Error("a write is not cleared, though the shard is back")
+		}
+	})
+}
