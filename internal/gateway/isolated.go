@@ -7,6 +7,7 @@ import (
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"example.com/keyspace.git/internal/gateway/balance"
+	"example.com/keyspace.git/internal/gateway/store"
 )
 
 // An isolatedWatch is what a balancer keeps while the gateway has no apiserver.
@@ -43,7 +44,7 @@ func (b *balancer) leaveIfIsolated(ctx context.Context) {
 	}
 }
 
-// othersWrote reports whether any gateway's Lease has changed since the last call. This one's own cannot, since it is deaf.
+// othersWrote reports whether another gateway's Lease has changed since the last call.
 func (b *balancer) othersWrote(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -53,8 +54,13 @@ func (b *balancer) othersWrote(ctx context.Context) bool {
 		return false
 	}
 	b.isolation.revision = changes.Revision
-	for _, lease := range changes.Written {
-		if since > 0 && lease.Revision > since {
+	return since > 0 && hasOthersWrite(changes, since, b.roster.LeaseName())
+}
+
+// hasOthersWrite leaves the gateway's own Lease out, since an overloaded apiserver may store that and answer too late.
+func hasOthersWrite(changes store.Changes, since int64, ownLease string) bool {
+	for suffix, lease := range changes.Written {
+		if lease.Revision > since && balance.LeasePrefix+suffix != ownLease {
 			return true
 		}
 	}

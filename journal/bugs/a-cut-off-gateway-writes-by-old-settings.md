@@ -50,3 +50,7 @@ Each history of `TestClearanceFollowsItsModel` now ends in one of five ways to l
 ## Left
 
 An apiserver that stays ready, and answers every check with 429 or too late, keeps its old findings. The manual's 30 s run from when it answers, and the gateway's FlowSchema exempts the checks.
+
+## A neighbour, found by reading
+
+The test of isolation took any gateway's Lease for another's. An overloaded apiserver can store the gateway's own and answer too late, so a gateway could have sent its nodes away for that alone. It now leaves its own out.

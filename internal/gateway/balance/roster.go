@@ -44,6 +44,9 @@ func NewRoster(ask Asker) *Roster {
 	return &Roster{ask: ask, name: LeasePrefix + strings.ToLower(rand.Text()[:10])}
 }
 
+// LeaseName is that of the gateway's own Lease.
+func (r *Roster) LeaseName() string { return r.name }
+
 // Exchange tells the gateway's load, and returns those of the others that run. joined says that one of them is new.
 func (r *Roster) Exchange(ctx context.Context, own Load) (others []Load, joined bool, err error) {
 	var list coordinationv1.LeaseList
