@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,6 +67,7 @@ func TestAWrongStoreIsCaughtOverClientV3(t *testing.T) {
 }
 
 func TestSeatsMakeLatencyIntoThroughput(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Go 1.26's race detector can crash when two threads run a bubble's timers
 	synctest.Test(t, func(t *testing.T) {
 		const count, latency, offered, seconds = 100, 100 * time.Millisecond, 5000, 10
 		env := &Env{Plan: plan.New(1), Recorder: new(record.Recorder), Start: time.Now()}
