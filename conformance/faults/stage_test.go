@@ -64,6 +64,8 @@ type layout struct {
 	aloof    bool // and there its routers cannot ask each other, so one that is cut off keeps its clients
 	long     bool // only the long form plays it
 	plain    bool // the build has no fault switches
+
+	keepsHistory bool // the load compacts nothing
 }
 
 // A stage is a cluster with a recorded load on one shard, and a flood of events beside it.
@@ -110,7 +112,7 @@ func newStage(t testing.TB, l layout) *stage {
 		s.WaitReady()
 	}
 	var err error
-	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Stripes: l.stripes, Seed: *seed, Impatient: *impatient})
+	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Stripes: l.stripes, Seed: *seed, Impatient: *impatient, KeepHistory: l.keepsHistory})
 	s.must(err)
 	t.Cleanup(s.load.Abandon)
 	s.flood()

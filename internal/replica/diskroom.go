@@ -114,7 +114,7 @@ type diskGauge struct {
 	hopefulAt atomic.Int64 // when one was last saved, or the disk needed none
 	full      atomic.Bool  // as of the last refresh
 	mostBytes atomic.Int64 // likewise: how large the files may grow before a snapshot must make room
-	failed    bool         // the last snapshot; freeBy alone uses this
+	failed    atomic.Bool  // the last snapshot
 }
 
 func newDiskGauge(o *opening) *diskGauge {
@@ -171,10 +171,11 @@ func (g *diskGauge) awaitsSnapshot() bool {
 
 // freeBy runs save, and notes how it goes.
 func (g *diskGauge) freeBy(save func() error) error {
-	g.saving.Store(!g.failed)
+	g.saving.Store(!g.failed.Load())
 	defer g.saving.Store(false)
 	err := save()
-	if g.failed = err != nil; !g.failed {
+	g.failed.Store(err != nil)
+	if err == nil {
 		g.hopefulAt.Store(int64(g.now()))
 	}
 	return err

@@ -150,6 +150,7 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 				toRelay = append(toRelay, m)
 			case kind == frameRelayed && (sender == nil || sender.listening == 0):
 				// The leader's own connection has closed. This would pass for a sign of life, and put the election off.
+			case !c.catchUp.admits(&m):
 			default:
 				if m.Raft.GetType() == raftpb.MsgVoteResp && m.History == n.History {
 					c.noteElectorLocked(claim)

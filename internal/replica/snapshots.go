@@ -54,6 +54,7 @@ type saver struct {
 	// bookkeepingBytes is what the last snapshot had beyond keys and values, such as leases and directives. The next will hardly free it.
 	bookkeepingBytes atomic.Int64
 	replay           replay
+	owedToPeer       func() bool // a snapshot is, in place of entries that it has declined
 }
 
 func newSaver(o *opening, gauge *diskGauge, drive driver, applyJobs *mailbox[applyJob]) *saver {
@@ -174,12 +175,18 @@ func slowToReplay(sizes wal.Sizes, leastBytes int64) bool {
 func (s *saver) diskAllowance() int64 {
 	stats := s.store.Load().Stats()
 	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
-	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes) + s.bookkeepingBytes.Load()
+	allowance := spareLogBytes + s.wholeBytes() + max(0, stats.HistoryBytes-stats.LiveBytes)
 	return s.stagger(allowance)
 }
 
+// wholeBytes is about the most that a snapshot would take now.
+func (s *saver) wholeBytes() int64 {
+	stats := s.store.Load().Stats()
+	return stats.LiveBytes + stats.HistoryBytes + s.bookkeepingBytes.Load()
+}
+
 // stagger makes a limit differ between replicas, so that they do not all save at once.
-func (s *saver) stagger(bytes int64) int64 { return bytes + bytes/8*int64(s.self.RaftID%4) }
+func (s *saver) stagger(limit int64) int64 { return limit + limit/8*int64(s.self.RaftID%4) }
 
 // snapshotDue reports whether a snapshot would free enough, or save enough replay, to be worth writing.
 // A log of keys that are all still there is as small as their snapshot would be.
@@ -189,7 +196,7 @@ func (s *saver) snapshotDue() bool {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
 	if room, kept := s.gauge.measure(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > worthShrinking(kept) &&
-		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > 2*allowance) {
+		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > worthShrinking(s.wholeBytes())) {
 		return true
 	}
 	return sizes.Snapshot+sizes.SinceSnapshot > allowance &&
@@ -203,7 +210,7 @@ func worthShrinking(snapshotBytes int64) int64 {
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (s *saver) saveSnapshot() error {
-	if leanPromises(s.store.Load().Stats()) && !s.replay.wantsSnapshot() {
+	if leanPromises(s.store.Load().Stats()) && !s.isAwaited() {
 		err := s.save((*state.Store).LeanSnapshot, s.log.SaveSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
@@ -212,6 +219,9 @@ func (s *saver) saveSnapshot() error {
 	}
 	return s.save((*state.Store).Snapshot, s.log.SaveSnapshot)
 }
+
+// isAwaited reports whether somebody waits for the next snapshot, which therefore must not wait for a compaction.
+func (s *saver) isAwaited() bool { return s.replay.wantsSnapshot() || s.owedToPeer() }
 
 func leanPromises(s state.Stats) bool {
 	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
@@ -261,7 +271,7 @@ func (s *saver) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error
 			if damage := s.log.CheckFiles(); damage != nil {
 				return damage // a whole snapshot must replace the files now
 			}
-			if s.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime || s.replay.wantsSnapshot() {
+			if s.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime || s.isAwaited() {
 				return errNotCompacted
 			}
 		}

@@ -33,23 +33,33 @@ type truncator struct {
 	markedAt time.Duration
 	recent   atomic.Uint64 // the mark before that: no entry below it is kept for being recent
 	declined atomic.Uint64 // the last entry that a peer on a full disk wants a snapshot in place of
+	dropped  atomic.Uint64 // what declined was when the log was last dropped for that
 }
 
 // unwanted returns the last entry that should go though a member that is away lacks it, or 0.
 func (t *truncator) unwanted() uint64 { return max(t.overdue(), t.declined.Load()) }
 
-func (t *truncator) wantsSnapshot() bool {
+func (t *truncator) savedIndex() uint64 {
 	newest, _ := t.log.Snapshot() // which has no error
-	saved, swept := newest.GetMetadata().GetIndex(), t.overdue()
-	return swept > 0 && saved <= swept || saved < t.declined.Load()
+	return newest.GetMetadata().GetIndex()
 }
+
+func (t *truncator) wantsSnapshot() bool {
+	swept := t.overdue()
+	return swept > 0 && t.savedIndex() <= swept || t.owesSnapshot()
+}
+
+// owesSnapshot reports whether a peer has declined entries that no snapshot covers yet.
+func (t *truncator) owesSnapshot() bool { return t.savedIndex() < t.declined.Load() }
 
 // declineLog serves POST /decline-log?after=N, by which a peer whose log ends there asks to be sent a snapshot, and not the later entries.
 func declineLog(c *core, r *http.Request) error {
 	after, err := strconv.ParseUint(r.FormValue("after"), 10, 64)
 	stats := c.store.Load().Stats()
 	shrunk := c.log.Sizes().Snapshot > stats.LiveBytes+stats.HistoryBytes // so one that it was given may not have fitted
-	if err != nil || after < c.truncator.declined.Load() && !shrunk {
+	declined := c.truncator.declined.Load()
+	underWay := c.truncator.dropped.Load() < declined
+	if err != nil || underWay || after < declined && !shrunk {
 		return err
 	}
 	through, err := c.log.EndSegment()
@@ -61,6 +71,7 @@ func declineLog(c *core, r *http.Request) error {
 
 // step truncates the log each keepLogFor, and whenever it crowds the disk.
 func (t *truncator) step() {
+	t.dropDeclined()
 	recent, due := t.recent.Load(), t.now()-t.markedAt >= keepLogFor
 	if due {
 		t.drive(func(n *consensus.Node) { recent, t.mark = t.mark, n.Status().Applied.Index })
@@ -74,6 +85,15 @@ func (t *truncator) step() {
 		t.truncateLog(keepFrom)
 	}
 	t.recent.Store(recent)
+}
+
+// dropDeclined drops the entries that a peer has declined as soon as a snapshot covers them, though they are recent and that peer lacks them.
+func (t *truncator) dropDeclined() {
+	declined := t.declined.Load()
+	if declined > t.dropped.Load() && t.savedIndex() >= declined {
+		t.truncateLog(declined + 1)
+		t.dropped.Store(declined)
+	}
 }
 
 // neededFrom lowers from to what a follower still needs, unless that has made the log far too large.

@@ -2,6 +2,8 @@ package disk
 
 import (
 	"io/fs"
+	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -37,6 +39,22 @@ func (f faultyFS) Open(path string) (File, error) {
 		return nil, err
 	}
 	return faultyFile{file, path, f.panel}, nil
+}
+
+// Free counts the files of every replica on a small disk. Their directories lie side by side.
+func (f faultyFS) Free(dir string) (int64, error) {
+	if !f.panel.On(faults.SmallDisk) {
+		return f.FS.Free(dir)
+	}
+	paths, err := filepath.Glob(filepath.Join(filepath.Dir(dir), "*", "*"))
+	free := int64(faults.SmallDiskBytes)
+	for _, path := range paths {
+		info, gone := os.Stat(path)
+		if gone == nil && f.panel.Beside(filepath.Dir(path)).On(faults.SmallDisk) {
+			free -= info.Size()
+		}
+	}
+	return max(free, 0), err
 }
 
 func (f faultyFile) WriteAt(b []byte, offset int64) (int, error) {

@@ -24,6 +24,7 @@ const (
 	SlowWrite Switch = "slow-write" // a file takes SlowWriteRate bytes a second
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
+	SmallDisk Switch = "small-disk" // the replicas that have this on share SmallDiskBytes
 	HangApply Switch = "hang-apply" // committed entries wait until the switch is off
 	Unordered Switch = "unordered"  // a stripe drops the ordering group's answers
 )
@@ -35,6 +36,9 @@ const (
 	SlowWriteRate = 4 << 20
 )
 
+// SmallDiskBytes is twice what a log must leave free on a disk of 4 GiB or more.
+const SmallDiskBytes = 256 << 20
+
 // A Panel is the switches of one replica.
 type Panel struct{ path string }
 
@@ -42,6 +46,9 @@ type Panel struct{ path string }
 func For(runDir, dataDir string) Panel {
 	return Panel{filepath.Join(runDir, filepath.Base(dataDir)+".faults")}
 }
+
+// Beside returns the panel of another replica of the same machine.
+func (p Panel) Beside(dataDir string) Panel { return For(filepath.Dir(p.path), dataDir) }
 
 // Set turns the given switches on and all others off.
 func (p Panel) Set(on ...Switch) error {
