@@ -32,9 +32,10 @@ It does not wait if the sender cannot save a snapshot. Nor does it if the leader
 The last row showed a second bug. A tight disk replaced a snapshot of 24 MB by one of 9 only after 8 MiB more of log, for which it had no room, or if it was over twice the allowance.
 It now does so whenever a new snapshot would be a fifth, and 8 MiB, smaller. `TestATightDiskReplacesASnapshotThatHasBecomeTooLarge` covers that.
 
-**Results,** on four busy cores. Both of the tester's cases failed with f84e26c8's way of catching up. Now the follower waits about 3 s for its snapshot and keeps 138 MiB free. With the other follower dead, writes pause for 1 s.
+**Results,** on four busy cores. Both of the tester's cases failed with f84e26c8's way of catching up. Now the follower waits about 3 s for its snapshot and keeps 138 MiB free or more. With the other follower dead, writes pause for 1 to 2 s.
 
 **Tests.** `TestAFollowerReturnsToATightDisk` and `TestTheQuorumNeedsStripesOnOneTightDisk` run under a checked load, and each failed without the fix.
+Each then passed 11 times in a row, four clusters at once on four cores.
 The first passed without it while its Compact came before the follower's return, since the leader then dropped its log in time. So did an unstriped form of the second, which was left out.
 
 **What is left.** A follower that the quorum can spare does not make the leader compact early. If the shard's usual history never fits on its disk, it stays behind until space is freed.
