@@ -50,6 +50,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [the-cost-of-the-gateways-checks](the-cost-of-the-gateways-checks.md): They cost an apiserver a fifth as much, where the aim was a tenth.
 - [a-full-gateway](a-full-gateway.md): A watch counts as what it costs, and gateways send their excess to each other.
 - [crashing-pods-statuses](crashing-pods-statuses.md): A crash loop's repeats are refused at once while other statuses wait.
+- [lists-by-cost](lists-by-cost.md): Wide reads take turns, by what their like have cost and by who asks.
 - [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
 
 ## etcd's API

@@ -118,7 +118,8 @@ var mayImport = map[string]string{
 	"direct":       "clearance finder topology",
 	"balance":      "",
 	"podstatus":    "",
-	"gateway":      "podstatus balance direct front gate room upstream",
+	"listgate":     "",
+	"gateway":      "listgate podstatus balance direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

@@ -52,20 +52,25 @@ func TestAFloodIsShedAndNothingRefusedIsApplied(t *testing.T) {
 
 func TestArrivingNodesListInTurn(t *testing.T) {
 	t.Parallel()
-	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/api/v1/pods" { // whose shard is down
-			<-r.Context().Done()
+	for path, waiting := range map[string]func(*handler) int{
+		"/api/v1/pods?fieldSelector=metadata.name%3Da": func(h *handler) int { return h.arrivals.Stats().Waiting },
+		"/api/v1/pods": func(h *handler) int { return h.lists.Stats().Waiting },
+	} {
+		r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/v1/pods" { // whose shard is down
+				<-r.Context().Done()
+			}
+		})
+		node := r.node()
+		node.call("PUT", leasePath, "a").want(t, 200)
+		for range 60 {
+			request := node.request("GET", path, nil)
+			go node.do(request)
 		}
-	})
-	node := r.node()
-	node.call("PUT", leasePath, "a").want(t, 200)
-	for range 60 {
-		request := node.request("GET", "/api/v1/pods", nil)
-		go node.do(request)
+		eventually(t, "lists to wait", func() bool { return waiting(r.handler) > 0 })
+		node.call("PUT", leasePath, "a").want(t, 200)
+		node.call("GET", "/api/v1/services", "").want(t, 200)
 	}
-	eventually(t, "lists to wait", func() bool { return r.handler.arrivals.Stats().Waiting > 0 })
-	node.call("PUT", leasePath, "a").want(t, 200)
-	node.call("GET", "/api/v1/services", "").want(t, 200)
 }
 
 func TestNodesStatusesWaitInTurn(t *testing.T) {

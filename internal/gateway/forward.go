@@ -64,6 +64,12 @@ func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 			io.Closer
 		}{body, response.Body}
 	}
+	if r.read != nil && response.StatusCode != http.StatusSwitchingProtocols {
+		r.read.Began(response.StatusCode, response.Header.Get("Content-Encoding"))
+		response.Body = meteredBody{response.Body, r.read}
+	} else {
+		r.read.End(false) // a WebSocket is not followed
+	}
 	if r.forwarded(response.StatusCode, from, sent); r.endsCleanly(response.StatusCode) {
 		response.Body = watchBody{response.Body}
 	}

@@ -110,6 +110,7 @@ func (f *framed) Released() {
 	if f.room.Give(f.claimed); f.watched != nil {
 		f.watched()
 		f.unread.close()
+		f.read.End(false)
 	}
 }
 
@@ -134,6 +135,7 @@ func (f *framed) Began(status int, fields []h2.Field, last bool) {
 
 func (f *framed) begin(status int, fields []h2.Field, last bool) {
 	f.status, f.pods = status, f.followPods(status, fields)
+	f.read.Began(status, h2.Value(fields, "content-encoding"))
 	f.forwarded(status, f.relay.Load().Server, f.sent)
 	f.stream.Begin(status, fields, last)
 	f.flushStream(last)
@@ -168,6 +170,7 @@ func (f *framed) passEvents(data []byte, last bool) {
 	if f.pods != nil { // before the node can act on the event
 		f.pods.Read(time.Now(), data)
 	}
+	f.read.Received(data)
 	f.unread.add(len(data))
 	f.stream.Write(data, last)
 	f.flushStream(last)

@@ -128,7 +128,7 @@ func TestListsThatFillTheirRoomStopNoWatchOrShortRequest(t *testing.T) {
 	}))
 	for i, full := 0, false; !full; i++ {
 		node := r.nodeNumber(i)
-		response := must(node.RoundTrip(node.request("GET", "/api/v1/pods", nil))) //nolint:bodyclose // it is, below
+		response := must(node.RoundTrip(node.request("GET", "/api/v1/pods?fieldSelector=metadata.name%3Da", nil))) //nolint:bodyclose // it is, below
 		defer response.Body.Close()
 		if full = response.StatusCode == http.StatusTooManyRequests; full && response.Header.Get("Retry-After") == "" {
 			t.Error("the refusal has no Retry-After")

@@ -8,6 +8,7 @@
 //	room       bounds the memory that it holds
 //	podstatus  puts it off, if it is a crashing pod's status and the apiservers are busy
 //	gate       holds it back while its like delay Leases
+//	listgate   holds it back, if it is a list, while its like cost too much
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver

@@ -54,7 +54,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 		r.consider(fields)
 		r.proceed()
 	}
-	if answer := <-r.verdict; answer != nil {
+	answer := <-r.verdict
+	defer r.read.End(false)
+	if answer != nil {
 		answer.Serve(w)
 	} else {
 		r.proxy(w)

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/gate"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/listgate"
 	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -49,6 +50,7 @@ type handler struct {
 	events, statuses, arrivals *gate.Gate
 	others                     *gate.Gate
 	nodes                      nodeWindows
+	lists                      *listgate.Gate
 	podTurns                   *podstatus.Turns
 	brake                      gate.Brake
 	watches                    *watches
@@ -65,7 +67,7 @@ func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
-		nodes: newNodeWindows(len(apiservers.Servers())), podTurns: podstatus.NewTurns(), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -32,7 +32,7 @@ func (g *Gateway) fits() int {
 
 // balanceLoad keeps the gateway near its share of all gateways' connections, and tells the operator when it is nearly full.
 func (g *Gateway) balanceLoad(ctx context.Context) {
-	b := &balancer{Gateway: g, roster: balance.NewRoster(g.apiservers.Ask)}
+	b := &balancer{Gateway: g, roster: balance.NewRoster(g.apiservers.Ask), gateways: len(g.apiservers.Servers())}
 	for pause.For(ctx, balance.RoundTime) {
 		round, cancel := context.WithTimeout(ctx, balance.RoundTime)
 		leaving := g.handler.leaving.Load()
@@ -55,6 +55,7 @@ type balancer struct {
 	*Gateway
 	roster     *balance.Roster
 	mover      balance.Mover
+	gateways   int // at the last exchange. Before any, as many as there are apiservers
 	isolation  isolatedWatch
 	stranding  balance.Stranding
 	full, deaf bool // as last logged: it is nearly full, and it cannot hear the other gateways
@@ -65,7 +66,10 @@ func (b *balancer) round(ctx context.Context) {
 	others, joined, err := b.roster.Exchange(ctx, own)
 	if err != nil {
 		others = nil
+	} else {
+		b.gateways = 1 + len(others)
 	}
+	b.handler.shareLists(b.gateways)
 	b.reportRoster(err)
 	b.reportFullness(balance.HaveRoom(own, others))
 	if joined {

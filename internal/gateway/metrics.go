@@ -89,6 +89,8 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		}
 		return float64(first)
 	})
+	gauge("keyspace_gateway_lists", "Lists, and watches that begin with every object.", prometheus.Labels{"state": "waiting"}, func() float64 { return float64(h.lists.Stats().Waiting) })
+	gauge("keyspace_gateway_lists", "Lists, and watches that begin with every object.", prometheus.Labels{"state": "under_way"}, func() float64 { return float64(h.lists.Stats().UnderWay) })
 	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents

@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/gate"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/listgate"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
@@ -26,16 +27,18 @@ type request struct {
 	peer                *front.Peer
 	caller              identity.Caller
 	method, path, query string
+	accept              string
 	began               time.Time
 
 	way      way
 	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
-	inTurn   bool       // it is for the status of a crashing pod whose turn has come
-	writable bool       // directly, as far as its head tells
-	body     []byte     // once it is held
-	turn     *gate.Turn // while it has a seat
-	pass     *gate.Pass // while it is in a window
+	inTurn   bool           // it is for the status of a crashing pod whose turn has come
+	writable bool           // directly, as far as its head tells
+	body     []byte         // once it is held
+	turn     *gate.Turn     // while it has a seat
+	read     *listgate.Read // once it has passed the gate of wide reads
+	pass     *gate.Pass     // while it is in a window
 }
 
 // A way is how a request has come: as frames, or through net/http. The last step of a request is reply or forward.
@@ -67,8 +70,9 @@ func (r *request) renews() bool { return r.Kind == apicall.Lease && r.method != 
 
 func (r *request) registers() bool { return r.method == http.MethodPost && r.path == "/api/v1/nodes" }
 
-// consider finds whether the request may be written directly.
+// consider takes what matters of the headers, and finds whether the request may be written directly.
 func (r *request) consider(fields []h2.Field) {
+	r.accept = h2.Value(fields, "accept")
 	r.write, r.writable = r.direct.Takes(r.caller, r.method, r.path, r.query, fields)
 }
 
@@ -158,7 +162,7 @@ func (r *request) seated(turn *gate.Turn) {
 func (r *request) send() {
 	switch {
 	case !r.writable:
-		r.forwardInTurn()
+		r.forwardByCost()
 	case r.direct.Clears(r.write):
 		r.direct.Write(r.ctx, r.write, r.body, r.written)
 	default:

@@ -32,6 +32,7 @@ func (k Kind) String() string {
 type Call struct {
 	Kind      Kind
 	Namespace string
+	Resource  string // without its group
 	OfNodes   bool   // it is for Nodes, or for one's status
 	OfPods    bool   // likewise
 	Name      string // of its object, or empty
@@ -41,7 +42,7 @@ type Call struct {
 func Of(method, path, query string) Call {
 	t := parse(path)
 	ofCore := t.group == "" && t.verb != "proxy" && (t.subresource == "" || t.subresource == "status")
-	call := Call{Namespace: t.namespace, OfNodes: ofCore && t.resource == "nodes", OfPods: ofCore && t.resource == "pods", Name: t.name}
+	call := Call{Namespace: t.namespace, Resource: t.resource, OfNodes: ofCore && t.resource == "nodes", OfPods: ofCore && t.resource == "pods", Name: t.name}
 	reads := method == http.MethodGet
 	writes := method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
 	switch {

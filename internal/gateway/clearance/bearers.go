@@ -3,12 +3,9 @@ package clearance
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/base64"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -127,8 +124,8 @@ func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last be
 	case err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated):
 		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, Groups: who.Groups}, Node: true, Until: found.askedAt.Add(bearerFreshness)}
 		found.limit = found.askedAt.Add(longestUnanswered)
-		expiry, stated := expiryOf(caller.Authorization)
-		if stated && expiry.Before(found.limit) {
+		expiry := identity.ClaimsOf(caller.Authorization).Expiry
+		if !expiry.IsZero() && expiry.Before(found.limit) {
 			found.limit = expiry
 		}
 	}
@@ -136,16 +133,4 @@ func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last be
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.known[hash] = found
-}
-
-// expiryOf returns the end that a JSON Web Token states. An apiserver has checked its signature.
-func expiryOf(authorization string) (_ time.Time, stated bool) {
-	_, rest, _ := strings.Cut(authorization, ".")
-	encoded, _, _ := strings.Cut(rest, ".")
-	payload, err := base64.RawURLEncoding.DecodeString(encoded)
-	var claims struct{ Exp *float64 }
-	if err != nil || json.Unmarshal(payload, &claims) != nil || claims.Exp == nil {
-		return time.Time{}, false
-	}
-	return time.Unix(int64(*claims.Exp), 0), true
 }

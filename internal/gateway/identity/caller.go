@@ -58,14 +58,23 @@ func (s *Callers) Of(user *User, authorization string) Caller {
 	if user != nil {
 		return Caller{User: user, ID: user.id, Known: true, Node: user.Node}
 	}
-	scheme, rest, _ := strings.Cut(strings.TrimSpace(authorization), " ")
-	token, _, _ := strings.Cut(rest, " ")
-	if token == "" || !strings.EqualFold(scheme, "bearer") {
+	token := tokenOf(authorization)
+	if token == "" {
 		return Caller{}
 	}
 	id := maphash.String(seed, token)%tokenBit | tokenBit
 	_, held := s.slot(id)
 	return Caller{Authorization: authorization, ID: id, Known: held != 0, Node: held&renewedBit != 0}
+}
+
+// tokenOf returns the part of an Authorization header that an apiserver takes for a token, or nothing.
+func tokenOf(authorization string) string {
+	scheme, rest, _ := strings.Cut(strings.TrimSpace(authorization), " ")
+	if !strings.EqualFold(scheme, "bearer") {
+		return ""
+	}
+	token, _, _ := strings.Cut(rest, " ")
+	return token
 }
 
 // Answered learns from the status with which an apiserver has answered a caller. renewal says that the request wrote a node's Lease.

@@ -1,0 +1,51 @@
+package identity
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"hash/maphash"
+	"strings"
+	"time"
+)
+
+// nodesFlow is that of all nodes together.
+const nodesFlow = 1
+
+// Flow returns whose turn a wide read takes. All nodes share one, as do all strangers, and all tokens of one subject, such as a service account's on every node.
+func (c Caller) Flow() uint64 {
+	switch {
+	case c.Node:
+		return nodesFlow
+	case !c.Known || c.User != nil:
+		return c.Account()
+	}
+	if subject := ClaimsOf(c.Authorization).Subject; subject != "" {
+		return maphash.String(seed, subject) | userBit
+	}
+	return c.ID
+}
+
+// Claims are what a token says of itself.
+type Claims struct {
+	Subject string
+	Expiry  time.Time // or zero
+}
+
+// ClaimsOf reads an Authorization header with a JWT, and checks nothing: believe it only if an apiserver has taken the token. Another token has no claims.
+func ClaimsOf(authorization string) (claims Claims) {
+	_, rest, _ := strings.Cut(tokenOf(authorization), ".")
+	encoded, _, _ := strings.Cut(rest, ".")
+	var stated struct {
+		Sub string
+		Exp *float64
+	}
+	payload, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err != nil || json.Unmarshal(payload, &stated) != nil {
+		return Claims{}
+	}
+	if stated.Exp != nil {
+		claims.Expiry = time.Unix(int64(*stated.Exp), 0)
+	}
+	claims.Subject = stated.Sub
+	return claims
+}

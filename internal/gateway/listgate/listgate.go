@@ -1,0 +1,238 @@
+// Package listgate keeps a crowd of wide reads from exhausting the apiservers. Those are lists, and watches that begin with every object.
+//
+// It learns what each shape of read costs from the answers. A read weighs some units by that, and a gateway has so many units under way in each pool.
+// Each resource has one pool for narrow reads and one for the rest, so that neither wide reads nor a shard that is down hold up others. One flow, such as a service account
+// on every node, gets half of a pool at most, and the flows that wait take turns. What cannot wait is refused before it has cost an apiserver anything.
+package listgate
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// unitsPerAPIServer lets an apiserver work on two of the widest reads of a resource, or on eight of a few megabytes, beside 128 narrow ones.
+	unitsPerAPIServer = 2 * mostUnits
+	// So many reads of a flow, and of one of its accounts, may wait for a pool, each for so long.
+	mostWaiting, mostWaitingOfAccount, patience = 512, 128, 10 * time.Second
+)
+
+// A Request is a read that may be wide.
+type Request struct {
+	Resource string
+	Shape    Shape
+	// Flow is whose turn it takes, and Account which of that flow's callers has sent it.
+	Flow, Account uint64
+	Form          Form
+}
+
+// A Gate is safe for concurrent use.
+type Gate struct {
+	mu    sync.Mutex
+	costs costs
+	units int                // of each pool
+	pools map[poolName]*pool // that have a read waiting or under way
+	turns uint64             // given so far
+	stats Stats
+}
+
+// Stats describes a gate's reads at one moment.
+type Stats struct{ Waiting, UnderWay int }
+
+type poolName struct {
+	resource string
+	narrow   bool
+}
+
+type pool struct {
+	units int // under way
+	flows map[uint64]*flow
+}
+
+type flow struct {
+	units    int
+	waiting  list.List // of *waiter
+	lastTurn uint64
+	accounts map[uint64]use // that have any
+}
+
+type use struct{ units, waiting int }
+
+func (f *flow) count(read *Read, units, waiting int) {
+	u := f.accounts[read.Account]
+	u = use{u.units + units, u.waiting + waiting}
+	f.units, f.accounts[read.Account] = f.units+units, u
+	if u == (use{}) {
+		delete(f.accounts, read.Account)
+	}
+}
+
+type waiter struct {
+	*Read
+	verdict     func(*Read)
+	stopWaiting func() bool
+}
+
+// New returns a gate for one gateway in front of one apiserver.
+func New() *Gate {
+	return &Gate{costs: costs{}, units: unitsPerAPIServer, pools: map[poolName]*pool{}}
+}
+
+// Share gives the gate its part of what the apiservers can bear. That is never less than one apiserver's.
+func (g *Gate) Share(apiservers, gateways int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.units = max(unitsPerAPIServer, unitsPerAPIServer*apiservers/gateways)
+}
+
+// Stats describes the gate.
+func (g *Gate) Stats() Stats {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.stats
+}
+
+// Enter never waits. verdict gets the read when it may be sent, or nil if it is refused or ctx ends first. verdict must not wait either.
+// If it has not been called by the time Enter returns, Enter reports that the read waits.
+func (g *Gate) Enter(ctx context.Context, request Request, verdict func(*Read)) (waits bool) {
+	read := &Read{gate: g, Request: request}
+	admitted, waits := g.admitOrQueue(ctx, read, verdict)
+	if admitted {
+		verdict(read)
+	} else if !waits {
+		verdict(nil)
+	}
+	return waits
+}
+
+func (g *Gate) admitOrQueue(ctx context.Context, read *Read, verdict func(*Read)) (admitted, waits bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := time.Now()
+	units := g.costs.units(now, read.Shape)
+	read.pool = poolName{read.Resource, units < wideUnits}
+	p, f := g.flowOf(read)
+	_, ahead := g.next(now, p)
+	switch {
+	case ahead == nil && g.firstOf(now, f) == nil && g.accountHasRoom(f, read, units) && f.units+units <= g.units/2 && p.units+units <= g.units:
+		g.begin(now, p, f, read, units)
+		return true, false
+	case f.waiting.Len() >= mostWaiting || f.accounts[read.Account].waiting >= mostWaitingOfAccount:
+		return false, false
+	}
+	w := &waiter{Read: read, verdict: verdict}
+	place := f.waiting.PushBack(w)
+	f.count(read, 0, 1)
+	g.stats.Waiting++
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	stop := context.AfterFunc(ctx, func() {
+		cancel()
+		g.withdraw(w, place, p, f)
+	})
+	w.stopWaiting = func() bool {
+		defer cancel()
+		return stop()
+	}
+	return false, true
+}
+
+func (g *Gate) withdraw(w *waiter, place *list.Element, p *pool, f *flow) {
+	defer w.verdict(nil)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if w.stopWaiting != nil { // otherwise advance has taken it out
+		g.dequeue(f, place)
+		g.advance(time.Now(), w.pool, p)
+	}
+}
+
+func (g *Gate) flowOf(read *Read) (*pool, *flow) {
+	p := g.pools[read.pool]
+	if p == nil {
+		p = &pool{flows: map[uint64]*flow{}}
+		g.pools[read.pool] = p
+	}
+	if p.flows[read.Flow] == nil {
+		p.flows[read.Flow] = &flow{accounts: map[uint64]use{}}
+	}
+	return p, p.flows[read.Flow]
+}
+
+func (g *Gate) dequeue(f *flow, place *list.Element) {
+	f.count(f.waiting.Remove(place).(*waiter).Read, 0, -1)
+	g.stats.Waiting--
+}
+
+// accountHasRoom keeps one node, or one pod of a service account, to half of what its flow may have, or to one read.
+func (g *Gate) accountHasRoom(f *flow, read *Read, units int) bool {
+	held := f.accounts[read.Account].units
+	return held == 0 || held+units <= g.units/4
+}
+
+func (g *Gate) begin(now time.Time, p *pool, f *flow, read *Read, units int) {
+	g.turns++
+	read.sent, read.units, p.units, f.lastTurn = now, units, p.units+units, g.turns
+	f.count(read, units, 0)
+	g.stats.UnderWay++
+}
+
+// firstOf returns the place of a flow's oldest read that does not wait for its own account, or nil.
+func (g *Gate) firstOf(now time.Time, f *flow) *list.Element {
+	for place := f.waiting.Front(); place != nil; place = place.Next() {
+		if read := place.Value.(*waiter).Read; g.accountHasRoom(f, read, g.costs.units(now, read.Shape)) {
+			return place
+		}
+	}
+	return nil
+}
+
+// next returns the flow whose last turn was longest ago, of those that only wait for other flows, and its read's place. That goes first, so narrower ones cannot starve it.
+func (g *Gate) next(now time.Time, p *pool) (next *flow, place *list.Element) {
+	for _, f := range p.flows {
+		first := g.firstOf(now, f)
+		if first != nil && f.units+g.costs.units(now, first.Value.(*waiter).Shape) <= g.units/2 && (next == nil || f.lastTurn < next.lastTurn) {
+			next, place = f, first
+		}
+	}
+	return next, place
+}
+
+// advance begins the reads that there is room for, and forgets what is idle.
+func (g *Gate) advance(now time.Time, name poolName, p *pool) {
+	for f, place := g.next(now, p); f != nil; f, place = g.next(now, p) {
+		w := place.Value.(*waiter)
+		units := g.costs.units(now, w.Shape)
+		if p.units+units > g.units {
+			break
+		}
+		g.dequeue(f, place)
+		if w.stopWaiting() {
+			g.begin(now, p, f, w.Read, units)
+			go w.verdict(w.Read)
+		}
+		w.stopWaiting = nil
+	}
+	for id, f := range p.flows {
+		if f.units == 0 && f.waiting.Len() == 0 {
+			delete(p.flows, id)
+		}
+	}
+	if len(p.flows) == 0 {
+		delete(g.pools, name)
+	}
+}
+
+func (g *Gate) end(read *Read, took cost, succeeded, whole bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if succeeded {
+		g.costs.learn(read.Shape, took, whole)
+	}
+	p, f := g.flowOf(read)
+	p.units -= read.units
+	f.count(read, -read.units, 0)
+	g.stats.UnderWay--
+	g.advance(took.at, read.pool, p)
+}

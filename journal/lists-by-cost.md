@@ -1,0 +1,60 @@
+# Lists are admitted by their cost
+
+## The problem
+
+An agent on each of 1,000 nodes listed all pods in a loop, through the gateway. Both apiservers passed 12 GB and were ended, and the nodes then made up to 200,000 lists.
+The gateway's last gate counted requests, gave each seat up after 250 ms, and narrowed only when forwarded Leases were slow. With direct writes it had no such signal at all.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Seats that follow latency, as for Events | An apiserver's memory is spent before any latency shows it |
+| Estimate from the number of objects, as Kubernetes' fairness does | It needs the apiservers' metrics, and knows nothing of selectors or of objects' sizes |
+| A rule from the operator | The flood comes first |
+| One pool for all resources | Two users' lists of a shard that is down would hold it all, and stop `kubectl get ns` |
+| **Learn each shape's cost from its answers, with pools for each resource** | Chosen |
+
+## What I had wrong on paper
+
+- **Narrow lists were to pass with no limit.** But a list with a selector can take 50 ms of an apiserver and bring nothing, and a shape that was narrow can grow. They now weigh a sixteenth, in a pool of their own, so one flow has at most 64 under way.
+- **100 ms until the answer begins was to mean wide.** A consistent list waits about that long for its cache, at no cost. It is 250 ms, and the estimate falls at once and rises by a quarter at a time, so one stall of an apiserver makes nothing wide.
+- **A watch's first objects were to end with half a second of quiet.** A busy apiserver, or a slow reader, would then teach that a huge watch is narrow. A watch with `sendInitialEvents` teaches only once its bookmark has passed.
+- **Fairness by token** gives an agent on 60,000 nodes 60,000 turns. The flow is the token's subject, which can be believed once an apiserver has taken the token.
+
+## What a review found
+
+An independent reader confirmed four faults in the first version, before it landed. All came from taking the time that a read is open for the time that it costs an apiserver.
+
+| Fault | Now |
+|---|---|
+| Two callers with no rights left their 403s unread, and held a whole pool | A failure gives up its units with its head |
+| One node with four unread lists of 2 MiB gave all nodes 429 for Services | An answer that brings under 256 KiB in 5 s gives them up. One account has half of its flow's units, and a quarter of its places |
+| A watch with no version, of a resource that changes twice a second, never fell quiet | Its objects have ended when half a second brings under 256 KiB |
+| Of idle watches in 100 namespaces, 60 got 429, since each path is a new shape | An unknown read of one namespace or one node weighs 4 units, not 32, in the narrow pool |
+
+## A first trial
+
+One run each, on ten cores of a busy machine: `keyspace-gateway drill --nodes 250 --apiservers 2 --gateways 2 --direct events,leases --case agents:25s`. The new build also has the renewals that need no apiserver.
+
+| | f84e26c8 | With this |
+|---|--:|--:|
+| An apiserver's memory, before and at most | 2.4 and 6.7 GiB | 2.3 and 2.9 GiB |
+| An administrator's p99, through the gateway | 2,933 ms | 168 ms |
+| Healthy pods' statuses, p99 | 7,373 ms | 154 ms |
+| Lease p99 | 4,850 ms | 21 ms |
+| Lists that the agents got | 24 | 132 |
+| Nodes' watches that were ended | 0 | 152 |
+
+Those 152 were probably moves between gateways, since the agents' connections came unevenly. They resumed within 31 ms.
+
+The first test of a crowd failed in 3 of 20 runs. Its controller's quick list had the shape of the crowd's hung ones, and so taught the gate to let all of those go.
+
+## Left
+
+- The bound is on the average over apiservers. Two gateways can send their widest lists to the same one. Giving each gateway its own apiservers for wide lists, by its rank in the roster, would make it hold for each.
+- Lists that have given up their units for slowness still hold memory, until the apiserver ends them after a minute.
+- A watch with no version, at an apiserver that sends under 256 KiB in its first half second, teaches that it is narrow. Unknown lists of one huge namespace run 16 at a time until one ends.
+- Two nodes that read just over 51 KB/s can hold the nodes' half of a pool for a minute.
+- A crowd that lists ten large resources has ten pools.
+- Floods of small gets are not admitted by cost, and the operator has no reserved way in, and no command that names the culprit.
