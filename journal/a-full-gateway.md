@@ -65,3 +65,8 @@ For five minutes after an apiserver has become ready, the gateway also ends watc
 A restarted apiserver knows no version from before its start, and says so in a watch's first event. The gateway holds that event back, and asks one other apiserver.
 
 A watch that ends within a second, with no event, also makes an informer list. The gateway no longer ends one by choice before 1.5 s.
+
+## Left
+
+A node's GET or request for a token still takes 260 KiB. By reading, one or two for each node at slow apiservers can fill a gateway that was sized by its watches, and direct Events then get 429. Leases keep their eighth.
+Gateways also even out at once when other clients' connections come unevenly, which ends some nodes' watches for little gain.

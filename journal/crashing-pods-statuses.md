@@ -43,3 +43,8 @@ A model has 2,000 crashing pods before apiservers that take 100 statuses a secon
 | **A least wait from the last turn** | 5.7; 5.1; 2 | 85% | 29 s |
 
 The first row flatters that rule, since in the model the eager tries come second in each step. The second was my first guess: an eager pod's clock starts at once, and another's up to 10 s later.
+
+## Left
+
+An independent reader saw two more faults, and ran neither. A pod that recovered at another gateway keeps its old record here for 15 minutes, so in a flood its next change to unready can wait for a turn.
+And one tenant's slow webhook can make statuses look slow, which leaves all crashing pods five turns a second though the apiservers are idle.
