@@ -141,6 +141,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [history-on-a-small-disk](history-on-a-small-disk.md): A tight disk keeps the history that it can afford, and says why it cuts the rest.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
+- [bounding-a-floods-replay](bounding-a-floods-replay.md): Whole snapshots can bound a flood's replay at 30 s, and not at 5.
 
 ## Speed
 

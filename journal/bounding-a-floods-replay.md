@@ -1,7 +1,8 @@
 # Bounding a flood's replay
 
 **Problem.** A bulk shard saved a snapshot only to free disk, or [when asked](a-snapshot-just-in-time.md). After a power cut it replayed a whole flood.
-The aim was a replay of at most 5 s beyond loading the snapshot, at no cost to leases. **That aim is missed.** The bound is 30 to 45 s, since a snapshot is the whole state.
+The aim was a replay of at most 5 s beyond loading the snapshot, at no cost to leases. **That aim is missed.** A snapshot is the whole state, so the best trade is a bound of 30 to 45 s.
+That was built, and taken out again until its cost to the lease gate has been measured. It is [a patch](trials/snapshot-after-30-s-of-replay.patch), which the rest of this file describes.
 
 ## What each step costs
 

@@ -30,7 +30,7 @@ func RunOn(ctx context.Context, o Options, wrap func(disk.FS) disk.FS) error {
 		return json.NewEncoder(w).Encode(Truncation{Common: uint64(c.truncator.common), Recent: c.truncator.recent.Load()})
 	}))
 	o.Admin.HandleFunc("POST /lengthen-replay", p.verb(func(c *core, _ *http.Request) error {
-		c.saver.replay.applying.Add(int64(longReplay * 2 / 3)) // once is too little for a snapshot that nobody asks for
+		c.saver.replay.applying.Add(int64(longestShortening))
 		return nil
 	}))
 	return p.run(ctx)
