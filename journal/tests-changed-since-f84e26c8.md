@@ -42,3 +42,13 @@ No existing test gained a skip, a replay or a longer limit. Two new ones skip th
 | `TestAQuietTenantPassesCallersThatRetryAtOnce` | It accepts no time-out, and bounds the wait again | Stricter. The bound is on the median of nine puts or more, and counts retries, so one slow put or a slower router still passes |
 | `TestAClientThatMayNotDeleteMovesNoNewKeyAfterAnUpgrade` | 500 tries in place of a marker that tried until it showed | Fair. Nobody has counted the tries that the old bug needed |
 | Tests that run a cluster | Each waits for cores of its own, so the relay tests need no run apart | Loads and limits are the same. No way to a deadlock was found, within a package or between two. But starvation by neighbours has shown bugs before, and now happens less |
+
+## Later changes, up to a2d65d7b
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestArrivingNodesListInTurn` | It runs for a list by name and for a whole one | Stricter |
+| `TestListsThatFillTheirRoomStopNoWatchOrShortRequest`, `TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull` | They fill the room by lists of one name, and by several nodes | As strict. New limits would stop the old loads before the room was full |
+| `TestClearanceFollowsItsModel` | It allows and then demands a stop while an unheard apiserver runs | Justified by the fix of the open door |
+| `TestABulkReplicaShortensALongReplayUnasked`, and the marker on a tight disk | Markers became assertions. The first lengthens the replay three times, and no longer asks for a snapshot | Justified. The second's new form was not read |
+| `TestAQuietTenantPassesCallersThatRetryAtOnce` | | Run 13 times on three cores, with the race detector in the client. All passed |

@@ -7,8 +7,9 @@ All of it ran on three cores of a machine that others kept busy, so it judges an
 
 **One open door.** A gateway that reached the store but not its apiserver kept that one's last settings with no limit in time. The apiserver was restarted with an audit policy and with encryption of Events.
 A minute later the gateway still stored an Event, in plain text and unlogged. The design had taken an apiserver that is silent to the gateway for one that answers nobody. It was found by doubting that one sentence of the code's comments.
+After [the fix](bugs/a-cut-off-gateway-writes-by-old-settings.md) the same steps store no Event. Renewals still go on, for up to 10 minutes by the manual. With the only apiserver frozen, killed and restarted over 70 s, no Event or renewal failed.
 
-**A missing limit.** With every apiserver frozen, renewals failed 5 s after the rules' shard stopped too. The manual did not say so.
+**A missing limit.** With every apiserver frozen, renewals failed 5 s after the rules' shard stopped too. The manual did not say so, and now does.
 
 **A wrong proof,** among [nine limits](nine-limits-checked.md).
 
@@ -17,7 +18,8 @@ A minute later the gateway still stored an Event, in plain text and unlogged. Th
 | Fix | What was tried | Result |
 |---|---|---|
 | No lease is renewed across a recovery | Seven shapes of lease, over ten kinds of recovery and restore, and three before `finalize` | Just the leases with something in that shard were refused. Refused keep-alives kept no key past its TTL |
-| A lease ends at one revision | 2,155 leases of ten keys, while 12 faults stopped stripes and the ordering group. A watch, and lists of three kinds | No wrong answer. The same rig gave 1,351 on f84e26c8 |
+| The same | Leases through changes of stripes, a split, a lost disk, `vouch`, `reopen` and the upgrade | All stayed renewable |
+| A lease ends at one revision | 3,594 leases of ten keys, while 21 faults stopped stripes and the ordering group. A watch, and lists of three kinds | No wrong answer. The same rig gave 1,351 on f84e26c8 |
 | The upgrade from f84e26c8 | Four runs under load: half way and back, with kills and a change of stripes, with a machine dead, and with a stripe paused at `finalize` | Nothing was lost. With no fault, none of 28,905 writes failed, and the longest gap was 134 ms |
 | An orderly shutdown | 16 shutdowns of three and five machines in random orders, under load, after which a minority stayed dead | Each served within 9 s, by itself or by the command that `status` gave. No acknowledged write was lost |
 | A dropped machine's certificate | Names with spaces and no unit. A dead store and a machine of routers were dropped after a full restart, and the cluster restored | Shut out. If they had died before the upgrade, the command failed as the manual says |
@@ -30,3 +32,34 @@ A minute later the gateway still stored an Event, in plain text and unlogged. Th
 | Gateways share the nodes | 720 of client-go's reflectors behind the shipped HAProxy file | No gap or stale cache. A gateway's restart and an apiserver's death cost no list, a gateway's death 38, and the second apiserver's death 53 |
 
 Three alarms were the rigs' own: a recovery that had deleted no folder, a first put that was refused and not repeated, and `cap`, which exits 1 while a router is down.
+
+## The record
+
+It was taken twice: as the fixes landed, and again after them. Faults were kills, pauses, cuts, lost answers, power cuts that lose unsynced writes, and lost, old, frozen and full disks.
+The store's checker first reported all nine kinds of fault in a falsified record.
+
+| Record | From 71c74703 to 51d2bbc4 | From 4bd293ff to a2d65d7b | Broken promises |
+|---|---|---|--:|
+| Random calls on plain and striped shards, against a model | 8 runs, 642,608 calls, 178 faults | 3 runs, 103,262 calls, 42 faults | 0 |
+| `faultcheck`, across the upgrade and `finalize` | 39,930 writes, 47,318 reads, 38 faults | 25,413 writes, 29,228 reads, 19 faults | 0 |
+| `TestGatewaysRecord -record direct` | 44,905 calls, 12 faults | 46,195 calls, 12 faults | 0 |
+| Nodes' writes through three gateways, against the store's history | 25,066 writes, 23 faults | 27,823 writes, 30 faults | 0 |
+
+The changes for tight disks, long replays and lists came last. They had only one run of the first kind, with 18 faults, and one of the last.
+
+| Promise | Result |
+|---|---|
+| An acknowledged write is saved | Held |
+| Each key is linearizable, and a shard's revisions are ordered | Held |
+| A write runs at most once, and a refused one was not applied | Held, at routers and through gateways |
+| A read settles a write that timed out | Held. About 23,000 writes were applied in doubt, and no put after a read had missed it |
+| A watch has no gap or duplicate, and says when it is compacted | Held, for 7,308 watches with 1.2 million events |
+| A TTL lease never ends early, and ends at one revision | Held |
+| A lock has one holder | Held, for 693 holdings |
+| A restarted replica waits until it is proven | Held, as far as that old and empty disks lost nothing |
+| One group's outage stops only the calls that need it | Held, in one run |
+| Leases keep 99.9% and a p99 of 100 ms beside a flood | **Not checked.** It needs a quiet machine |
+| The times of failovers, and health by commit progress | **Not checked** |
+| The gateway puts off only crashing pods, and admits lists by cost | **Not checked** |
+
+Three fixes were only read: the refusal of an unsure `create_revision`, a denial's wait after every process has restarted, and a machine that returns during a recovery.
