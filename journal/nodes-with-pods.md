@@ -63,7 +63,8 @@ so some were always unready. Only the other Deployments' pods do that now.
 **A calm cluster seemed to relist.** The Node authorizer often refuses a new pod's first list, since its graph is behind the node's watch. A list now counts as a relist only after one has succeeded.
 A rollout still has a few hundred. We suppose that the list passed at one apiserver, and the watch was refused at the other, but have not checked.
 
-**The small gateway first gave a lease p99 of 2 s for every build.** The case killed all gateways at once, so it measured that outage. It now restarts one, and kills the others when that is ready.
+**The small gateway first gave a lease p99 of 2 s for every build.** The case killed all gateways at once, and we blamed that outage. It now restarts one, and kills the others when that is ready.
+That only halved the figure, and [the rest is not explained](nodes-with-pods-timed.md#what-the-figures-say).
 
 **One flow for all healthy pods' statuses hid what we wanted.** In an overload, most of them were the starts of the pods that the undo had made. Starts, deletions and changes of readiness are now timed apart.
 
