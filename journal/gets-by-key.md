@@ -1,0 +1,249 @@
+# Gets that settle only their key
+
+**State: built and measured, and not in the product.** The code is in `trials/`. **Marks are chosen for gets.** For lists no option is good enough yet. [What is left](#what-is-left) is at the end.
+
+| Patch | Holds | Applies to |
+|---|---|---|
+| `trials/gets-by-key.patch` | **Marks**, on plain shards and stripes, with the simulation, tests and the manual | main |
+| `trials/brisk-recalls.patch` | **Brisk recalls** alone, which keep today's promise | main |
+| `trials/gets-by-key-and-brisk-lists.patch` | Both of those, and **recalls at stripes** for lists | main |
+| `trials/gets-by-key-and-hedged-lists.patch` | The same, but it asks the stripes only when permits are slow. It differs in one function, `settleAll` | main |
+| `trials/lone-voter-reads.patch` | A [bug of main](#what-the-new-dice-found), with its test | main, and on top of any other |
+
+## The problem
+
+Every linearizable get has the leader recall every router that writes, and each of those pings its writers. So a get waits for the slowest client of the cluster.
+With 32 routers that lose 0.5% of their packets, each round has dozens of packets to lose, and a loss costs 200 ms, of which the leader waits 50.
+On stripes a silent router holds gets for 100 ms to 3.2 s, and then costs a floor.
+
+[Two](what-a-get-settles.md) [trials](permits-and-the-floor.md) of a narrower promise had gained nothing. Both had two routers, full cores and no loss, so nobody was slow.
+
+The aim: a get waits for no other client's link or pause, unless that client is writing the same key. The promise may shrink to "a read that covers the key settles it".
+Lists, and the get of a bare prefix by which kube-apiserver learns the revision for its cache, must still settle all that they cover.
+
+One limit binds every design. By [proof 1](bugs/late-write-after-read.md#what-cannot-be-settled), a read must wait for a write that it covers, or kill it.
+So a client that is *always* slow either delays the lists of its shard or cannot write to it while they go on. Only a client that is *sometimes* slow can be shut out for free.
+
+Below, a **get** is any linearizable read that names only single keys, and a **wide read** is any other. W is a write whose client gave up before the read G began. G is safe if W gets no revision after G's.
+
+## The options
+
+### Marks (built, chosen for gets)
+
+`shardapi/keyreads.go` in the patch states the protocol.
+
+1. The leader of the key's group notes a stamp for the key's hash: a **mark**. It recalls nobody. It answers once the clients' writes that it already has have run, and a quorum has confirmed it.
+2. The stamp goes back ahead of the answer. The router pings that client in the packet of the answer, so the swap that follows has its proof already.
+3. A write carries the latest stamp that its router had heard when the last answered ping left. The leader refuses it as overtaken if one of its keys has a later mark.
+4. An overtaken write leaves a **reservation**. Gets of its keys wait until it comes again, or for 50 ms and two round trips, and never over 2 s. A batch of gets leaves a reserved key out, and the router reads that by itself.
+5. Marks are kept for 2 to 4 s, or 131,072 keys a generation. The latest forgotten stamp stands for every key. Beacons carry a stamp, so a router that only writes stays ahead of that.
+
+**Why it is safe.** Suppose that W is taken after G's mark. Then W's stamp is at least that mark. So: G began < the mark < the router heard the stamp < the ping left < the client still waited. That contradicts W having been given up.
+If W was taken before the mark, G waits until it has run. No clocks are compared. Reservations on single keys only save attempts.
+
+| Case | Argument |
+|---|---|
+| Several routers | The mark is at the one leader that all writes of the key pass. Stamps are that leader's, and a router uses one only on the write connection to the same replica, history and term |
+| A new leader | It has no marks and needs none. G's quorum confirmed the old leader after G began, so the new one was elected later. A router already pings anew for each leader. Writes in the old log are waited for, as today |
+| Relays | They carry entries after the leader has taken them, and G waits for the whole log |
+| Txns | A Txn's keys are all that it puts or deletes, in any branch. A Txn that only reads, or a swap that failed, is a get if all its compares and ranges are single keys at the present revision. A Txn that both gets and writes still runs after a wide read |
+| Range deletes | Marks are hashes, so a range needs the stamp of the latest get of *any* key. It would starve, so its reservation holds the gets in its range, and the next attempt passes if that reservation is still open. A get that goes on after 2 s closes all such reservations first. Here a reservation is needed for safety |
+| Leases' ends | A Revoke, a seal, and every kind of write that is not known to change no key, has the range of all keys. Grants, keep-alives and Compact change none, and only wide reads settle them. Expiry is nobody's write. A get still waits for a Revoke in doubt, as today |
+| Stripes | G goes to its stripe's leader, which marks the key, and waits until its held entries have run or been skipped, and any floor is in its log. Meanwhile it asks the ordering group for directives. That read is linearizable, so G has all range deletes and ends of leases, and a current revision. It counts there as a get of any key, which settles the ordering group's own writes. It waits for no permit. Writes to stripes carry a stamp beside their permit |
+| A change of stripes | G may have been answered by an old stripe, and W go to a new one. So a new stripe marks every key until it first finds that it has opened. That is after the switch, which is after G began |
+| Splits and imports | They make a wide read of the new shard before it opens, as today |
+| Watches' progress | It takes a wide read, as today. W's revision is at most G's or none, so a watch from G's revision cannot bring W either |
+| Bare prefixes | A key that ends in `/`, or that is no deeper than a resource under the cluster's etcd prefix, is a wide read. So is a health check, and a read at a given revision |
+| Rolling from f84e26c8 | The two frames and the reservation's fields need version 11 on the connection. A leader marks only once 11 is in force in its group, when older routers are shut out, and until then treats a get as wide. A new router stamps its writes to any new replica from the start, so none is unstamped at the change. An old router's last writes to a stripe count as having no stamp. No stored format or rule of the state changes |
+| `recover` | As today: an overtaken write is in no log, and G waited for the others |
+
+**Two things in the first sketch were dropped.**
+
+- It let a swap pass without a ping if it came on the get's connection with a later stream ID. With one mark for a key that is wrong: my get leaves, my write leaves and is given up, your get marks the key, my slow get replaces the mark, and my write passes.
+  It would need two marks, a connection and a stream for each key. The ping ahead of the answer costs no wait with grpc-go, and needs no new rule.
+- It kept today's rounds for every get of a missing key, to catch bare prefixes. But a 404 is an ordinary get, and on stripes that would take two reads. The key's shape decides before the read.
+
+### Brisk recalls (built, and the best so far for wide reads on plain shards)
+
+Keep today's protocol and promise, and stop waiting sooner. A leader waits for a router for 2 ms and four times the quickest of its last three answers. A router waits as long for a client.
+A router that has missed a recall gets no other until it has answered, since all would be late together and spoil the estimate. Late writes are overtaken and sent again.
+
+**Why it is safe.** Only waits change. On a plain shard the leader's check of the stamp keeps answers right, whomever it waits for. So every case in the table is as today, and no frame or version is needed.
+On stripes a late router still costs a floor, and that wait is left alone, since [short ones fed themselves](permits-and-the-floor.md#floors-that-fed-themselves).
+
+As a design for gets it cannot reach the aim: each get still asks every router, and waits for one that is always slow.
+
+### Recalls at stripes (built in two forms, and neither is good enough)
+
+With marks, writes to stripes have stamps. So a wide read can have each stripe's leader recall its own writers briskly, and then read the frontier, with the ordering group recalling only its own.
+A late router is then shut out by stamps, which harms nobody else, where a floor voids everybody's writes. The first form does that always, and uses permits only if a stripe is unhealthy or takes over 200 ms.
+The **hedged** form begins with permits, also asks the stripes after 5 ms, and takes the first answer.
+
+**Why it is safe.** Each group keeps the plain shard's rule for its own writes, including across its leaders. A stripe answers only once the writes that it had taken have run, so the frontier that is read afterwards has them.
+A Txn is in one stripe. Range deletes and Revokes are the ordering group's own writes. New stripes, relays and the version are as for marks. Watches' progress uses the same read.
+
+This is the design that permits replaced, and its cost was stripes times routers for each round. That was ruinous when every get paid it. Now only wide reads pay, and on four stripes it is still too much. The hedged form is safe because either answer is.
+
+### Not built
+
+| Option | Safety | Why not |
+|---|---|---|
+| Every write reserves its keys first, and then pings. Gets mark nothing | The reservation is at the leader before the ping leaves, so a get either waits for it or began before the ping. A new leader needs new reservations | Two round trips for every write, read or not. It is what marks do for an overtaken write alone |
+| A floor for one router: permits name their holder, and the state skips only entries with that holder's writes | As today's floors | A permanent rule of the state and of recovery, a commit for each late router, and an entry mixes routers' writes |
+| The ordering leader names the late holders, and the reader has each stripe shut out just those by stamp | The others are accounted for by permits, and those by the plain rule | It needs a router's name across connections. **It is the next thing to try:** it asks stripes only while somebody is sick, recalls nobody there, and raises no floor |
+| Wide reads mark prefixes, and recall nobody | As marks | At 200 wide reads a second, most of a flood's writes would be overtaken on their way |
+| Refuse the writes of a client that is always slow | Refusing is always safe | A congested apiserver could write nothing while others read. Tests require that far clients write |
+
+## Measured
+
+Three stores and the apiservers' machines were network namespaces, without TLS and with data in memory. All of them and the load shared **four cores of a busy machine**, whose load average was 15 to 165.
+So compare the columns, and take no p99 for the store's own. The drill's `lossy-routers` and `sick-apiserver` play like loads, but the rig needs more cores, and they were not run.
+Each run lasted 8 s, and the builds took turns. Main was 30df70b6. Times are of a get and its swap together, in ms, as median / p99. A compile and two tests shared the cores with the second runs.
+
+### 32 routers that lose 0.5% of incoming packets
+
+They made 300 gets and swaps a second in all, on a critical shard.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Main | 30.5 / 112 | 29.3 / 149 | 27.5 / 174 |
+| Brisk recalls | 9.9 / 38 | 7.0 / 27 | 5.1 / 57 |
+| **Marks** | 4.0 / 56 | 2.8 / 55 | 2.7 / 56 |
+| etcd, on 33 connections, not in turn | 3.1 / 57 | | 2.6 / 55 |
+
+Marks come within 0.1 to 0.9 ms of etcd's median, with its p99. The target of 2.4 ms was not shown, by etcd either. Brisk recalls buy most of the gain in the median with no narrower promise, and the narrower promise buys the last factor of two.
+
+### Beside a sick apiserver
+
+Two machines have routers of their own. Each gets and swaps 200 Leases and 200 pods a second, with no key in common. Pods have four stripes. The healthy machine is timed.
+
+| The other loses 20% | Leases | Pods, on stripes |
+|---|---|---|
+| Main | 46 / 166, 39 / 120, 38 / 139 | 449 / 1,458, 258 / 1,497, 186 / 1,568 |
+| Brisk recalls | 4.0 / 55, 3.0 / 30, 3.3 / 28 | 218 / 1,351, 484 / 1,642, 236 / 1,339 |
+| **Marks** | 4.7 / 25, 2.7 / 7.6, 3.0 / 12 | 13 / 69, 4.5 / 16, 5.0 / 24 |
+| etcd, which has no stripes | 3.2 / 10, 3.5 / 11 | 3.3 / 9.5, 3.3 / 9.4 |
+
+| One run each | Leases: main | Marks | Pods: main | Marks |
+|---|---|---|---|---|
+| Nobody is sick | 3.3 / 8.0 | 2.9 / 6.1 | 6.0 / 21 | 4.9 / 15 |
+| The other's link is full, with 50 ms of buffer | 24 / 42 | 3.9 / 13 | 26 / 64 | 7.5 / 47 |
+| Its clients pause for 0.1 s in every 0.2 | 2.6 / 12 | 2.7 / 11 | 3.8 / 38 | 3.9 / 20 |
+
+The target of a p99 of 10 ms was met in one run of three on the plain shard, and **in none on stripes**, where these cores gave 15 ms with nobody sick. The load that fills the link runs on the same cores.
+With marks the lossy machine gained too: the median of its own pods fell from 400 to 570 ms, to under 100.
+
+### Wide reads beside a sick apiserver
+
+The healthy machine gets the resource's bare prefix in place of the key, and then swaps. With marks alone that read is today's.
+
+| The other | Shard | Marks alone | And brisk recalls, at stripes too | The same, hedged |
+|---|---|---|---|---|
+| Loses 20% | Plain | 48 / 172, 63 / 247, 58 / 217 | 5.0 / 26, 3.9 / 33, 6.2 / 132 | 2.8 / 9.5, 3.4 / 16, 3.3 / 19 |
+| | Stripes | 200 / 1,429, 234 / 1,415, 238 / 1,659 | 44 / 453, 16 / 171, 54 / 221 | 14 / 735, 17 / 861, 16 / 642 |
+| Has a full link | Plain | 22 / 34 | 26 / 51 | 25 / 48 |
+| | Stripes | 17 / 34 | **68 / 227** | **35 / 105** |
+| Pauses | Plain | 3.3 / 48 | 4.5 / 43 | 3.6 / 40 |
+| | Stripes | 4.6 / 113 | 27 / 92 | 6.4 / 73 |
+| Is well | Plain | 3.5 / 9.4 | 4.0 / 19 | 2.9 / 7.8 |
+| | Stripes | 5.4 / 23 | **19 / 122** | 3.7 / 35 |
+
+The hedged runs came last, on a quieter machine, and not in turn. On a plain shard the last two columns are the same code, which shows how much that matters.
+
+- Brisk recalls cure loss on a plain shard. They do nothing for a full link, as proof 1 foretold.
+- **They did nothing for pauses either,** which I had expected them to cure. My guess is that a write which has missed a chance still gets the old patience. I did not trace it.
+- **Asking every stripe was a mistake** as the usual path: it tripled the median with nobody sick.
+- Hedging mends that, but its tail is worse. My guess is that the permits which it leaves behind still raise floors, and those void the healthy machine's swaps.
+- In three of the runs with brisk recalls, 73 to 251 of the sick machine's 2,201 calls on one shard failed, with a lost connection or no leader. None of the nine runs of main or of marks alone had that, though one earlier, longer run of each did.
+
+### What a flood pays
+
+`keyspace drill --scenario events-and-leases --apiservers 0 --nodes 3000 --event-rate 30000 --duration 6s`, seeds 1 to 3, with TLS. The store and the drill shared the four cores. Every run passed its checks.
+
+| | µs of CPU for an event | Median, ms | p99, ms |
+|---|---|---|---|
+| Plain: main | 65, 66, 64 | 51, 24, 14 | 117, 144, 73 |
+| Plain: marks | 67, 66, 65 | 71, 130, 13 | 151, 449, 80 |
+| Three stripes: main | 83, 94, 81 | 124, 279, 41 | 424, 991, 122 |
+| Three stripes: marks | 89, 87, 87 | 129, 110, 76 | 565, 485, 201 |
+
+**Marks do not make a flood cheaper,** as the earlier trials had found. They were slower in four of the six pairs, so they may cost something. On stripes a get now has its stripe confirm a quorum, or commit early, where it had used the frontier.
+
+## How it was checked
+
+The simulation now makes both kinds of read. A get must settle its own key. A wide read must settle every key, which the plain shard's simulation had never checked.
+It also gives up range deletes across stripes, and leaves one put in eight unnamed, so that it goes the way of a Revoke.
+
+With marks, 1,500 seeds each of `TestSeeds`, `TestStriped` and `TestRestriping` broke no promise about an answer. Two made no progress, for [other reasons](#what-the-new-dice-found).
+Brisk recalls passed 300 seeds of the first two, and recalls at stripes 300 of the second. The simulation has no router of the older version.
+
+With marks, on real processes and once each, the 18 tests of `conformance/etcdapi` about settling and starving passed, one of them after the fix below. So did 10 of 11 chosen fault tests.
+The other is `TestGetsDoNotKeepASlowStripeFromWriting`, whose known bug no longer shows. The tests of the packages `replica`, `router` and those of `wire` that changed passed, without the race detector.
+No test with real processes was run on the other patches.
+
+**Marks first starved a far client's Revoke.** Its deciding write counts as one of every key, so gets always overtake its first attempt. Its intent lasted two of the client's round trips, and seems to have run out before the second.
+At 0.7 s a trip it took 6.6 s, and at 1.3 s it failed. With three trips it takes 3.6 and 6.6 s, where main took 2.9 and 6.6, of the 7 that it has.
+
+| Removed | First seed that objects |
+|---|--:|
+| The mark | 3 |
+| The check of a write with ranges | 3 |
+| The stamp for forgotten marks | 8 |
+| The marks of the generation before | 208 |
+| A get's wait for the queue | 3 |
+| The ping after a stamp; after a reservation | 3; 3 |
+| The stamp on a write to a stripe | 0 |
+| The ordering group's mark | 2 |
+| The wait for a reservation of ranges | 169, on stripes |
+| With recalls at stripes, a stripe's check of the stamp | 1 |
+| A new stripe's mark of every key | **None of about 890.** It needs a write that is given up in the instant of the switch. Only a unit test covers it |
+
+**Twice a sabotage seemed caught, and was not.** The script takes any failing seed for an objection, and both seeds failed with nothing removed. Read what it prints.
+
+### What the new dice found
+
+**A bug of main.** Seed 268 of `TestSeeds` never finished a change of members. A group had shrunk to one replica while a round of reads was asking its quorum. Raft counts answers only when one arrives, and no peer was left.
+So that round never ended, and every later one waited behind it: all reads that nobody vouches for, and every change of members, until the leader restarts. No answer is wrong. It has nothing to do with marks, which only changed the dice.
+The fix asks again when the members change, and numbers the questions, so that a late answer cannot confirm a newer round. `TestAReadOutlastsTheLastPeer` fails without it.
+
+Three more are not fixed, and only glanced at.
+
+- With marks, `TestASecondFailoverDoesNotWaitForAGapToFill` **fails on seed 3, which CI runs.** No write succeeds after `openGaps`: there has been an election, and the new leader cannot commit.
+  Over 200 seeds that scene fails in 7 with marks, and in 5 on main (43, 61, 157, 173 and 190). So on main it passes by its seeds.
+- With marks, seed 888 of `TestRestriping` puts old copies on a stripe's disks before it has ever had a leader. The stripe then says that two of three have lost data, and stays down.
+- On main at 30df70b6, seed 485 of `TestRestriping` panics in Raft's `hasUnappliedConfChanges`, as a follower stands for election: "requested index is unavailable due to compaction".
+
+## What is left
+
+To land marks, apply `gets-by-key.patch` and `lone-voter-reads.patch`, and then:
+
+1. Find why the scene with gaps fails, and fix the system or the scene.
+2. In `TestGetsDoNotKeepASlowStripeFromWriting`, assert that the get is in time, and keep the marker for a bare prefix. Narrow that known issue, and those about distant clients, to wide reads.
+3. Run all of CI, and each new test 20 times. **No rolling upgrade has been run.** It needs a test with impatient clients on stripes, before, during and after the finalization.
+4. Add tests with real processes: that a get passes beside a stopped writer of another key, that a batch leaves out a reserved key, that a swap after its get is not overtaken, and `settleEachCall` on stripes.
+   Count overtaken writes in a metric: nothing shows today how often it happens.
+5. Have someone else check the replaced tests, and a record of impatient clients' calls:
+   - The fault tests' checker held a write to every later read. It now holds it to every list, and to gets of its keys. Its case "after a read of another key" became "after a list", and a sound history was added.
+   - `TestAReadOfOneStripeSettlesTheWritesOfAll` became `TestAGetOfABarePrefixSettlesTheWritesOfAllStripes`. `conformance/promises.md` still has the old name.
+   - `TestTheRevisionOfAConflictSettlesOtherKeys` became `TestTheRevisionOfAReadSettlesTheKeysThatItCovers`.
+   - In the simulation, a get on stripes settles only its key, and the mix of calls has changed.
+6. Write the changelog's line: a get, or a swap that fails, settles only the writes of its own keys, so a program that read one key to settle others must read their prefix. The patch has `docs/guarantees.md`. `docs/etcd-api.md`, `docs/gateway.md`, `docs/stripes.md` and the glossary still need it.
+   Check that the gateway, import and export never settle a write by a get of another key. I did not.
+7. Time it on a quiet machine with the rig: `lossy-routers`, `sick-apiserver`, `stock-six`, and the whole rollout on many stripes. Each stripe's leader now asks the ordering leader, where each router did.
+
+These gets still wait for a client that may not be writing their key:
+
+| Case | A way out |
+|---|---|
+| An overtaken Revoke holds every get of its shard, and an overtaken range delete across stripes every get of those. kube-apiserver sends neither | Give every Revoke an intent, which already holds the reads of its own keys, and then give its write no range. For range deletes, have the stripe tell the ordering group which keys it reads |
+| A health check is a wide read, since a test says that its revision settles all | Narrow that test |
+| A Txn that both gets and writes runs after a wide read | Read its own keys instead |
+| A get of a key in doubt waits for its Revoke | None is needed |
+
+For wide reads, brisk recalls should follow once a flood with consistent reads has shown that they do not overtake healthy routers, and the failed calls above are explained. They have no test of their own.
+On stripes, build the option in which the ordering leader names late holders. kube-apiserver 1.38 turns gets into reads of a bare prefix, so this will matter more.
+
+Two savings for floods are untried:
+
+- A get waits for all its group's writes. It need wait only for those of its key, which one more field of the mark could tell. A batch of 256 gets will often have such a key, so those would have to be left out as reserved ones are.
+- A stripe's leader need not confirm its quorum if the ordering group's answer names its term. That is safe only if a new leader takes no write under a stamp from before its own first report was ordered.
