@@ -166,6 +166,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [where-a-flood-waits](where-a-flood-waits.md): A flood waits for cores at each step, and the one placement that sped it up broke the lease gate.
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
+- [gets-by-key](gets-by-key.md): Gets that settle only their key were tried in four forms, none of which has landed yet.
 
 ## Scale
 

@@ -44,6 +44,11 @@ A model has 2,000 crashing pods before apiservers that take 100 statuses a secon
 
 The first row flatters that rule, since in the model the eager tries come second in each step. The second was my first guess: an eager pod's clock starts at once, and another's up to 10 s later.
 
+## What it gained
+
+[On a quiet machine](nodes-with-pods-timed.md#the-overload), with ten times the statuses that the apiservers could take, the p99 of changes of readiness fell from 40 s to 20 and 27 s, where the aim is 1 s. The undo was no faster.
+In that short case the apiservers were full of what counts as urgent: the starts and deletions of 3,600 pods. So the next step is fairness among those, since a bad rollout's new pods hold their nodes' one goroutine too.
+
 ## Left
 
 An independent reader saw two more faults, and ran neither. A pod that recovered at another gateway keeps its old record here for 15 minutes, so in a flood its next change to unready can wait for a turn.
