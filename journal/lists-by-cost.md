@@ -50,6 +50,29 @@ Those 152 were probably moves between gateways, since the agents' connections ca
 
 The first test of a crowd failed in 3 of 20 runs. Its controller's quick list had the shape of the crowd's hung ones, and so taught the gate to let all of those go.
 
+## On a quiet machine
+
+f84e26c8 and ecb5ad47 ran in turn, three times each, on 32 cores, with one generator. The apiservers had twelve cores, and the nodes 8,000 pods. The newer build also has the renewals that need no apiserver, so its lease p99 is not this change's alone.
+
+```sh
+keyspace-gateway drill --nodes 400 --events 10000 --apiservers 2 --gateways 2 --direct events,leases --case events:8s,agents:25s,frozen-apiservers:15s
+```
+
+| Case | | f84e26c8 | ecb5ad47 |
+|---|---|---|---|
+| Agents | The larger apiserver's peak, from 3.2 to 3.9 GiB | 12, 12, 12, at which it is ended | 3.8, 3.7, 3.7 |
+| | An administrator's p99 through the gateway, ms | 1,450; 2,900; 4,030 | 87; 30; 95 |
+| | Healthy pods' statuses, p99, ms | 6,423; 2,245; 7,700 | 31; 27; 49 |
+| | Lease p99, ms | 233; 26; 3,178 | 7; 9; 15 |
+| | Nodes' watches that ended, of 20,700 | 10,220; 10,364; 29,742 | 460; 124; 256 |
+| | Lists that the agents got | 36; 139; 27 | 75; 70; 61 |
+| Frozen apiservers | Lease p99, ms | 8,913; 8,454; 8,847 | 6; 19; 11 |
+| | Renewals forwarded | 999; 1,023; 854 | 0; 0; 0 |
+| 10,000 Events a second | The gateways' cores | 1.7; 1.9; 1.7 | 1.6; 1.8; 1.9 |
+| | Lease p99, ms | 17; 13; 15 | 14; 11; **29** |
+
+The machine's host withheld most time from the run with 29 ms. The aim that no node's watch ends in such a storm is missed.
+
 ## Left
 
 - The bound is on the average over apiservers. Two gateways can send their widest lists to the same one. Giving each gateway its own apiservers for wide lists, by its rank in the roster, would make it hold for each.
