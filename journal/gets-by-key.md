@@ -8,7 +8,6 @@
 | `trials/brisk-recalls.patch` | **Brisk recalls** alone, which keep today's promise | main |
 | `trials/gets-by-key-and-brisk-lists.patch` | Both of those, and **recalls at stripes** for lists | main |
 | `trials/gets-by-key-and-hedged-lists.patch` | The same, but it asks the stripes only when permits are slow. It differs in one function, `settleAll` | main |
-| `trials/lone-voter-reads.patch` | A [bug of main](#what-the-new-dice-found), with its test | main, and on top of any other |
 
 ## The problem
 

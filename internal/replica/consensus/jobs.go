@@ -147,6 +147,7 @@ func (n *Node) Applied(job ApplyJob, at Position) {
 	n.applied, n.health.appliedAt = at, n.now
 	for _, change := range job.changes {
 		n.applyChange(change)
+		n.reads.askQuorum()
 	}
 	for _, m := range job.responses {
 		_ = n.raft.Step(m) // Raft's own message

@@ -430,8 +430,8 @@ func (n *Node) flush() {
 		for _, m := range ready.Messages {
 			n.dispatch(m)
 		}
-		for range ready.ReadStates {
-			n.reads.readRoundConfirmed()
+		for _, answer := range ready.ReadStates {
+			n.reads.quorumAnswered(answer.RequestCtx)
 		}
 		n.applyUnsynced()
 		n.recovery.checkProof()

@@ -1,6 +1,11 @@
 package consensus
 
-import "example.com/keyspace.git/internal/wire/shardapi"
+import (
+	"bytes"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
 
 // reads holds linearizable reads. Each passes through the first three lists in turn.
 type reads struct {
@@ -11,6 +16,8 @@ type reads struct {
 	confirmed []read // wait for the state
 
 	withEntries []read // pass through none of those
+
+	asked uint64 // how many times a quorum has been
 }
 
 type read struct {
@@ -59,7 +66,24 @@ func (n *Node) Vouches(r shardapi.Reign) bool {
 func (r *reads) startReadRound() {
 	if len(r.inRound) == 0 && len(r.next) > 0 {
 		r.inRound, r.next = r.next, nil
-		r.raft.ReadIndex(nil)
+		r.askQuorum()
+	}
+}
+
+// askQuorum is repeated when the members change. Raft counts the answers only when one comes, and a leader that is left alone gets none.
+func (r *reads) askQuorum() {
+	if len(r.inRound) > 0 {
+		r.asked++
+		r.raft.ReadIndex(r.question())
+	}
+}
+
+func (r *reads) question() []byte { return codec.AppendUint(nil, r.asked) }
+
+// quorumAnswered ignores the answer to any question but the last, which may be older than the reads in the round.
+func (r *reads) quorumAnswered(question []byte) {
+	if bytes.Equal(question, r.question()) {
+		r.readRoundConfirmed()
 	}
 }
 
@@ -87,5 +111,5 @@ func (r *reads) failReads() {
 			r.done(false)
 		}
 	}
-	*r = reads{view: r.view}
+	*r = reads{view: r.view, asked: r.asked}
 }

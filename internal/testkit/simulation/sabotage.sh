@@ -26,7 +26,7 @@ without "the check that no read has overtaken a write" internal/replica/proposer
 without "the probe after a recall" internal/wire/session/life.go 's/ && w\.covers(seen\.Asked, w\.mark)//'
 without "the doubt after an attempt" internal/wire/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 
-without "the quorum round of a read" internal/replica/consensus/reads.go 's/r\.raft\.ReadIndex(nil)/r.readRoundConfirmed()/'
+without "the quorum round of a read" internal/replica/consensus/reads.go 's/r\.raft\.ReadIndex(r\.question())/r.readRoundConfirmed()/'
 without "the followers' vouching for a read" internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'
 without "the directory's sync" internal/replica/wal/files.go 's/return d\.fs\.SyncDir(d\.path)/return nil/'
 without "the rewrite after a failed sync" internal/replica/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
