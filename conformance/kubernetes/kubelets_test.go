@@ -56,6 +56,7 @@ func TestNodesWithPodsGetRightAnswers(t *testing.T) {
 	for what, calls := range map[string]kubelets.Calls{
 		"statuses of crashing pods": rollout.CrashingStatuses, "statuses of healthy pods": rollout.HealthyStatuses, "undo": rollout.Undo,
 		"statuses of new pods": rollout.StartingStatuses, "statuses of deleted pods": rollout.Deletions,
+		"statuses of the rollout's new pods": rollout.RolloutStarts, "statuses of its deleted pods": rollout.RolloutDeletions,
 		"unrelated Deployment": rollout.Unrelated, "reads by agents": rollout.Agents, "lists by an administrator": rollout.AtFront,
 		"watches that resumed at another gateway": crowded.Resumes,
 	} {

@@ -66,11 +66,16 @@ type Figures struct {
 	HealthyStatuses  Calls   `json:"healthy_statuses"`
 	StartingStatuses Calls   `json:"starting_statuses"`
 	Deletions        Calls   `json:"deleted_statuses"`
+	RolloutStarts    Calls   `json:"rollout_starting_statuses"`
+	RolloutDeletions Calls   `json:"rollout_deleted_statuses"`
 	CrashingStatuses Calls   `json:"crashing_statuses"`
 	CrashRate        float64 `json:"crashing_statuses_offered_per_s"`
 	PatchRate        float64 `json:"status_patches_per_s"`
 	Unrelated        Calls   `json:"unrelated_deployments"`
 	Undo             Calls   `json:"undo"`
+	// These are of the trouble's last third alone, when a rollout's pods have been made and only crash.
+	LateHealthyStatuses Calls `json:"late_healthy_statuses"`
+	LateUnrelated       Calls `json:"late_unrelated_deployments"`
 
 	BrokenWatches int64 `json:"watches_broken"`
 	Resumes       Calls `json:"resumes"`
@@ -129,12 +134,15 @@ func memoryIn(seconds record.Record) map[string]int64 {
 func (a *Act) figures(all record.Record) Figures {
 	whole, flood := all.Between(time.Duration(a.From)*time.Second, time.Duration(a.To)*time.Second), a.flood(all)
 	counts, events := whole.Counts(), flood.Flow(record.Events)
+	late := flood[len(flood)*2/3:]
 	calls := func(flow string) Calls { return callsOf(whole.Flow(flow)) }
 	f := Figures{
 		Case: a.Name, LeaseP99: worseP99(record.Leases, flood, whole), ProbeP99: worseP99(fleet.ProbeLeases, flood, whole), Renewals: calls(record.Leases),
 		StoredRate: float64(events.Stored) / a.Flood.Seconds(), DeliveredRate: float64(events.Delivered) / a.Flood.Seconds(),
 		HealthyStatuses: calls(fleet.HealthyStatuses), CrashingStatuses: calls(fleet.CrashingStatuses),
 		StartingStatuses: calls(fleet.StartingStatuses), Deletions: calls(fleet.PodDeletions),
+		RolloutStarts: calls(fleet.RolloutStarts), RolloutDeletions: calls(fleet.RolloutDeletions),
+		LateHealthyStatuses: callsOf(late.Flow(fleet.HealthyStatuses)), LateUnrelated: callsOf(late.Flow(operator.UnrelatedDeployments)),
 		CrashRate: float64(flood.Flow(fleet.CrashingStatuses).Offered) / a.Flood.Seconds(),
 		PatchRate: float64(flood.Counts()[fleet.StatusPatches]) / a.Flood.Seconds(),
 		Unrelated: calls(operator.UnrelatedDeployments), Undo: calls(operator.Undo),
@@ -171,6 +179,8 @@ func (a *Act) writeText(w io.Writer, f Figures) {
 	}{
 		{record.Resumes, f.Resumes}, {fleet.HealthyStatuses, f.HealthyStatuses}, {fleet.StartingStatuses, f.StartingStatuses},
 		{fleet.PodDeletions, f.Deletions}, {fleet.CrashingStatuses, f.CrashingStatuses},
+		{fleet.RolloutStarts, f.RolloutStarts}, {fleet.RolloutDeletions, f.RolloutDeletions},
+		{fleet.HealthyStatuses + " in the last third", f.LateHealthyStatuses}, {operator.UnrelatedDeployments + " in the last third", f.LateUnrelated},
 		{operator.UnrelatedDeployments, f.Unrelated}, {operator.Undo, f.Undo},
 		{operator.ListsAtFront, f.AtFront}, {operator.ListsAtAPIServer, f.AtAPIServer}, {fleet.AgentReads, f.Agents},
 	} {

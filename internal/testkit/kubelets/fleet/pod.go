@@ -60,7 +60,11 @@ func (w *podWorker) say(remarks ...remark) { w.kubelet.events.add(w.subject, rem
 
 // run keeps the pod running until ctx ends, and then stops it.
 func (w *podWorker) run(ctx context.Context) {
-	w.flow = StartingStatuses
+	starts, deletions := StartingStatuses, PodDeletions
+	if w.name.Namespace == w.kubelet.events.node.load.FloodNamespace(0) {
+		starts, deletions = RolloutStarts, RolloutDeletions
+	}
+	w.flow = starts
 	if w.crashes {
 		w.flow = CrashingStatuses
 	}
@@ -72,7 +76,7 @@ func (w *podWorker) run(ctx context.Context) {
 	default:
 		w.serve(ctx)
 	}
-	w.flow = PodDeletions
+	w.flow = deletions
 	if w.state.stage == running {
 		w.say(killing)
 	}

@@ -25,6 +25,9 @@ const (
 	StartingStatuses = "starting pods' statuses" // of a healthy pod, up to when it is first ready
 	CrashingStatuses = "crashing pods' statuses"
 	PodDeletions     = "deleted pods' statuses" // the last of which lasts until the pod is gone
+	// The Deployment that is rolled out has its starts and deletions timed apart. They come by thousands at once, and would hide all others.
+	RolloutStarts    = "the rollout's starting pods' statuses"
+	RolloutDeletions = "the rollout's deleted pods' statuses"
 )
 
 // StatusPatches counts the patches of pods' statuses that were stored. It is lower than the changes if nodes fall behind.
