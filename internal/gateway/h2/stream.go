@@ -22,6 +22,7 @@ type Stream struct {
 	announced bool // by Arrived
 	unsent    []byte
 	finished  bool // the taker has given all of its answer
+	offering  bool // the last Offer has left some bytes
 
 	handler *handler
 }
@@ -83,6 +84,9 @@ func (s *Stream) resumeLocked() {
 		s.handler.changed.Broadcast()
 	} else if len(s.unsent) > 0 {
 		s.unsent = s.sendLocked(s.unsent)
+	} else if s.offering {
+		s.offering = false
+		s.conn.due = append(s.conn.due, notice{stream: s})
 	}
 }
 

@@ -55,6 +55,7 @@ func (Refusal) Released() {}
 // A notice is a call of a Taker that is made when the lock is let go.
 type notice struct {
 	stream                  *Stream
+	taker                   Taker // or nil for the stream's present one
 	arrived, gone, released bool
 	body                    []byte
 	sent                    int
@@ -77,9 +78,14 @@ func (c *Conn) unlock() {
 	due := append(few[:0], c.due...)
 	clear(c.due)
 	c.due = c.due[:0]
+	for i := range due {
+		if due[i].taker == nil {
+			due[i].taker = due[i].stream.taker
+		}
+	}
 	c.mu.Unlock()
 	for _, n := range due {
-		switch taker := n.stream.taker; {
+		switch taker := n.taker; {
 		case n.arrived:
 			taker.Arrived(n.stream, n.body)
 		case n.gone:

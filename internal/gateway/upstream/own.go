@@ -39,15 +39,9 @@ func (e *StatusError) Error() string {
 
 // Open sends a GET as the kubeconfig's user, and returns the body of a success.
 func (s *Server) Open(ctx context.Context, path string) (io.ReadCloser, error) {
-	r := s.request(ctx, http.MethodGet, path, "")
-	r.Header.Set("Accept-Encoding", "identity") // which spares the apiserver's cores
-	response, err := s.transports.Load().own.RoundTrip(r)
+	response, err := s.Get(ctx, path, "application/json", "identity") //nolint:bodyclose // the caller closes it. No gzip, which spares the apiserver's cores
 	if err != nil {
 		return nil, err
-	}
-	if response.StatusCode >= http.StatusMultipleChoices {
-		defer response.Body.Close()
-		return nil, decode(r, response, nil)
 	}
 	return response.Body, nil
 }
