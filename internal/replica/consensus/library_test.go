@@ -1,11 +1,14 @@
 package consensus
 
 import (
+	"io"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // These scripts pin what a Node takes for granted about the Raft library, beyond what that documents.
@@ -128,7 +131,32 @@ func TestAnEntryThatTheFollowersCommitIsAppliedOnce(t *testing.T) {
 	if entries := s.entries; len(entries) != 2 || string(entries[1].Data) != "data" || s.MaySnapshot(s.last.Index) {
 		t.Errorf("before its own sync the state was given %v", entries)
 	}
-	if s.sync(); len(s.entries) != 2 || !s.MaySnapshot(s.last.Index) {
+	if s.sync(); len(s.entries) != 2 {
 		t.Errorf("after its own sync the state has been given %v", s.entries)
+	}
+}
+
+// The library looks through the entries that it does not know to be applied whenever it campaigns.
+func TestALeaderCanStandAgainWheneverItsLogMayBeCut(t *testing.T) {
+	s := leaderScript(t)
+	_ = s.raft.Propose([]byte("data"))
+	s.flush()
+	for from := range uint64(2) {
+		s.hear(from+2, raftpb.MsgAppResp, s.Term(), s.last.Index)
+	}
+	s.sync()
+	for !s.MaySnapshot(s.last.Index) {
+		job := s.applies[0]
+		s.applies = s.applies[1:]
+		s.Applied(job, s.last)
+	}
+	log, term := s.storage.Log.(*wal.Log), s.Term()
+	must(t, log.SaveSnapshot(Metadata(s.last, s.members.active.Roster), func(io.Writer) error { return nil }))
+	must(t, log.Truncate(s.last.Index+1))
+
+	s.stepDown()
+	s.stepLocal(raftpb.MsgTimeoutNow, 0)
+	if s.role != raft.StateCandidate || s.Term() != term+1 {
+		t.Errorf("it is %v in term %d, and should stand for term %d", s.role, s.Term(), term+1)
 	}
 }

@@ -11,12 +11,16 @@ type recorder struct {
 	sent    []*raftpb.Message
 	jobs    []DiskJob
 	entries []*raftpb.Entry // given to the state
+	applies []ApplyJob
 }
 
 func (r *recorder) Send(_ uint64, m Message)   { r.sent = append(r.sent, m.Raft) }
 func (r *recorder) Persist(job DiskJob)        { r.jobs = append(r.jobs, job) }
 func (*recorder) SendSnapshot(uint64, Message) {}
-func (r *recorder) Apply(job ApplyJob)         { r.entries = append(r.entries, job.Entries...) }
+
+func (r *recorder) Apply(job ApplyJob) {
+	r.entries, r.applies = append(r.entries, job.Entries...), append(r.applies, job)
+}
 
 // newLeader returns replica 1 of three, elected by replica 2.
 func newLeader(t *testing.T, r *recorder) *Node {

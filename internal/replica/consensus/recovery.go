@@ -127,8 +127,9 @@ func (r *recovery) mayHear(m *raftpb.Message) bool {
 
 func (r *recovery) trusted() bool { return r.stage == proven && !r.awaitsComparison() }
 
+// mayLead is false while the library would look for entries that a peer's snapshot has replaced. See MaySnapshot.
 func (r *recovery) mayLead() bool {
-	return !r.behindGap() && (r.trusted() || r.stage == electing && !r.last.Before(r.floor))
+	return !r.behindGap() && r.MaySnapshot(r.filledTo) && (r.trusted() || r.stage == electing && !r.last.Before(r.floor))
 }
 
 // Joined reports whether the Node takes part in Raft, and so could use a snapshot.

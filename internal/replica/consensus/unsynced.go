@@ -90,5 +90,6 @@ func (u *unsynced) notHandedOut(entries []*raftpb.Entry) []*raftpb.Entry {
 }
 
 // MaySnapshot reports whether a snapshot at an applied index may replace the log up to there.
-// On a leader that is ahead of its disk, the library has yet to read those entries.
-func (v *view) MaySnapshot(index uint64) bool { return index <= v.unsynced.released }
+// The library reads every entry that it does not know to be applied before each campaign, and panics if one is gone.
+// On a leader that was ahead of its disk, it learns that only from a later job, which may wait behind others.
+func (v *view) MaySnapshot(index uint64) bool { return index <= v.raft.BasicStatus().Applied }

@@ -35,6 +35,7 @@ type view struct {
 	gap          *gap   // in the log, or nil
 	quorumHeld   uint64 // a quorum has said that it holds the state through this index
 	leaptTo      uint64 // where the last gap ended
+	filledTo     uint64 // the index of the last snapshot that filled a gap
 
 	members             membership
 	peers               map[uint64]*peer
