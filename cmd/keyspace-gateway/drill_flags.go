@@ -81,6 +81,7 @@ func addPodFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 	flags.BoolVar(&o.Workload.ReadyBetweenCrashes, "ready-between-crashes", false, "give those pods no readiness probe")
 	flags.BoolVar(&o.Workload.CrashingService, "crashing-service", false, "put those pods behind a Service")
 	flags.IntVar(&o.Workload.Services, "services", 5, "how many of the other Deployments have a Service. There are five for each pod of a node")
+	flags.IntVar(&o.Workload.Mounts, "mounts", 1, "how many ConfigMaps each pod uses, and how many Secrets. With more, fewer pods make as many watches")
 	flags.Float64Var(&o.Load.Pods.ReadinessRate, "readiness-changes", 20, "how often a second some healthy pod loses or regains its readiness")
 	flags.StringVar(&o.Load.Pods.AgentPath, "agents-read", "/api/v1/pods", "what each node's agent reads in the case agents")
 	flags.Float64Var(&o.Load.StreamingShare, "streaming-lists", 0.5, "the share of the nodes that begin their watches with sendInitialEvents, and not with a list")

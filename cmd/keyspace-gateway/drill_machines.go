@@ -92,6 +92,7 @@ func runCommand() *cobra.Command {
 func nodesCommand() *cobra.Command {
 	var rollout kubelets.Rollout
 	var start time.Time
+	var parts int
 	cmd := &cobra.Command{
 		Use:   "nodes DIR PART",
 		Short: "Play one machine's part of a prepared drill's nodes",
@@ -106,7 +107,7 @@ func nodesCommand() *cobra.Command {
 				return err
 			}
 			rollout.Load.Part = args[1]
-			report, err := kubelets.RunPart(cmd.Context(), rollout, kit, start)
+			report, err := kubelets.RunPart(cmd.Context(), rollout, kit, start, parts)
 			if err != nil {
 				return err
 			}
@@ -114,7 +115,10 @@ func nodesCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().TimeVar(&start, "start-at", time.Time{}, []string{time.RFC3339}, "when all parts begin to measure, as in 2030-01-01T12:00:00Z")
-	cobra.CheckErr(cmd.MarkFlagRequired("start-at"))
+	cmd.Flags().IntVar(&parts, "parts", 0, "begin to measure once so many parts are ready")
+	cmd.MarkFlagsOneRequired("start-at", "parts")
+	cmd.MarkFlagsMutuallyExclusive("start-at", "parts")
+	cmd.Flags().BoolVar(&rollout.OnlyNodes, "only-nodes", false, "leave the operator's ordinary work, and the apiservers' metrics, to another part")
 	addRolloutFlags(cmd, &rollout, func() plane.Fault { return plane.Fault{} })
 	return cmd
 }

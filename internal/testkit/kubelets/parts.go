@@ -15,7 +15,8 @@ import (
 )
 
 // RunPart plays one machine's nodes on a control plane that runs elsewhere. All parts begin to measure at start.
-func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time) (*Report, error) {
+// If that is zero, they begin once the given number of parts are ready.
+func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time, parts int) (*Report, error) {
 	if len(content.IsDNS1123Label(o.Load.Part)) > 0 {
 		return nil, fmt.Errorf("the part %q must be named with small letters, digits and hyphens", o.Load.Part)
 	}
@@ -23,7 +24,7 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time) (*
 		return nil, errors.New("a part plays one case, with no fault: strike the servers on their own machines")
 	}
 	late := fmt.Errorf("the start at %s has passed: give one that leaves the nodes time to register", start.Format(time.RFC3339))
-	if time.Now().After(start) {
+	if !start.IsZero() && time.Now().After(start) {
 		return nil, late
 	}
 	safe := kit.APIServers[min(1, len(kit.APIServers)-1):] // from a fault of the first
@@ -32,7 +33,12 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time) (*
 		return nil, err
 	}
 	defer player.nodes.Close()
-	if time.Now().After(start) {
+	if start.IsZero() {
+		fmt.Fprintf(o.Progress, "Waiting until %d parts are ready.\n", parts)
+		if start, err = agreeOnStart(ctx, player.nodes.Admin, o.Load.Part, parts); err != nil {
+			return nil, err
+		}
+	} else if time.Now().After(start) {
 		return nil, late
 	}
 	fmt.Fprintf(o.Progress, "Waiting %v for the start.\n", time.Until(start).Round(time.Second))

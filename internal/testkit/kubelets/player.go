@@ -38,7 +38,7 @@ type player struct {
 func (p *player) play(ctx context.Context, start time.Time) (_ *Report, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if p.gauges, err = p.kit.Follow(ctx, p.hasPods()); err != nil {
+	if p.gauges, err = p.kit.Follow(ctx, p.hasPods() && !p.OnlyNodes); err != nil {
 		return nil, err
 	}
 	p.nodes.Begin(ctx)
@@ -151,7 +151,7 @@ func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time
 	undone := make(chan struct{})
 	do(c.Events, func() { p.nodes.Flood(ends) })
 	do(c.Agents, func() { p.nodes.RunAgents(ends) })
-	do(p.hasPods(), func() { p.operator.Work(ctx, undone) })
+	do(p.hasPods() && !p.OnlyNodes, func() { p.operator.Work(ctx, undone) })
 	if c.Fault != (plane.Fault{}) {
 		all.Go(func() error {
 			if !pause.For(flood, c.Flood/5) {

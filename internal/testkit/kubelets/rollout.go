@@ -21,6 +21,8 @@ type Rollout struct {
 	Cases    []Case
 	// Recovery is how long the drill waits for the cluster to catch up: after its pods have started, after each case, and before it checks the watches.
 	Recovery time.Duration
+	// OnlyNodes leaves out the operator's ordinary work, and the apiservers' metrics. Among many parts, one is enough for those.
+	OnlyNodes bool
 	// CrewCommand and ProbeCPUs are the Fleet's.
 	CrewCommand []string
 	ProbeCPUs   string
@@ -54,12 +56,14 @@ func (o *Rollout) Validate() error {
 }
 
 func (o *Rollout) validatePods() error {
-	const mostPods = 110
+	const mostPods, mostMounts = 110, 100
 	switch pods := o.Load.Pods; {
 	case pods.PerNode < 0 || pods.PerNode > mostPods:
 		return fmt.Errorf("a node can have 0 to %d pods", mostPods)
 	case !(o.Workload.CrashingShare > 0 && o.Workload.CrashingShare <= 1):
 		return errors.New("the share of pods that crash must be above 0, and at most 1")
+	case o.Workload.Mounts < 1 || o.Workload.Mounts > mostMounts:
+		return fmt.Errorf("a pod can mount 1 to %d pairs of a ConfigMap and a Secret", mostMounts)
 	case pods.LongestBackoff < time.Second:
 		return errors.New("a crashing pod's longest delay must be at least 1s")
 	case !(pods.ReadinessRate >= 0 && pods.ReadinessRate <= 1e6):

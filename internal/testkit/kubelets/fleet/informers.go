@@ -127,6 +127,9 @@ func mountedBy(pod *corev1.Pod) (objects []mountedObject) {
 				if source.ConfigMap != nil {
 					add("configmaps", source.ConfigMap.Name)
 				}
+				if source.Secret != nil {
+					add("secrets", source.Secret.Name)
+				}
 			}
 		}
 	}

@@ -31,6 +31,7 @@ type app struct {
 	replicas        int
 	hasService      bool
 	hasProbe        bool
+	moreMounts      int // pairs of a ConfigMap and a Secret, beyond its first
 }
 
 // apps divides the pods among Deployments. The last is the one that gets the bad release.
@@ -42,14 +43,14 @@ func (o *Operator) apps() []app {
 	apps := make([]app, min(5*o.Load.Pods.PerNode, healthy))
 	for i := range apps {
 		replicas := healthy*(i+1)/len(apps) - healthy*i/len(apps)
-		apps[i] = app{namespaces[i%len(namespaces)], fmt.Sprint("app-", i), replicas, i < o.Services, true}
+		apps[i] = app{namespaces[i%len(namespaces)], fmt.Sprint("app-", i), replicas, i < o.Services, true, o.Mounts - 1}
 	}
 	return append(apps, victim)
 }
 
 func (o *Operator) victim() app {
 	replicas := max(1, int(o.CrashingShare*float64(o.Load.Nodes*o.Load.Pods.PerNode)))
-	return app{o.Load.FloodNamespace(0), "checkout", replicas, o.CrashingService, !o.ReadyBetweenCrashes}
+	return app{o.Load.FloodNamespace(0), "checkout", replicas, o.CrashingService, !o.ReadyBetweenCrashes, o.Mounts - 1}
 }
 
 func (a app) meta() metav1.ObjectMeta {
@@ -87,15 +88,38 @@ func (a app) deployment(part string) *appsv1.Deployment {
 			Spec: corev1.PodSpec{
 				NodeSelector: map[string]string{fleet.PartLabel: part},
 				Containers:   []corev1.Container{a.container()},
-				Volumes: []corev1.Volume{
+				Volumes: append([]corev1.Volume{
 					{Name: "settings", VolumeSource: corev1.VolumeSource{
 						ConfigMap: &corev1.ConfigMapVolumeSource{LocalObjectReference: corev1.LocalObjectReference{Name: a.name}},
 					}},
 					{Name: "credentials", VolumeSource: corev1.VolumeSource{Secret: &corev1.SecretVolumeSource{SecretName: a.name}}},
-				},
+				}, a.furtherVolumes()...),
 			},
 		},
 	}}
+}
+
+// furtherMounts returns an app for each further pair of objects that its pods mount. It differs only in its name.
+func (a app) furtherMounts() (named []app) {
+	for i := range a.moreMounts {
+		named = append(named, app{namespace: a.namespace, name: fmt.Sprint(a.name, "-more-", i)})
+	}
+	return named
+}
+
+// furtherVolumes has all the further objects in one volume, which adds least to the size of a pod.
+func (a app) furtherVolumes() []corev1.Volume {
+	var sources []corev1.VolumeProjection
+	for _, further := range a.furtherMounts() {
+		name := corev1.LocalObjectReference{Name: further.name}
+		sources = append(sources,
+			corev1.VolumeProjection{ConfigMap: &corev1.ConfigMapProjection{LocalObjectReference: name}},
+			corev1.VolumeProjection{Secret: &corev1.SecretProjection{LocalObjectReference: name}})
+	}
+	if len(sources) == 0 {
+		return nil
+	}
+	return []corev1.Volume{{Name: "more", VolumeSource: corev1.VolumeSource{Projected: &corev1.ProjectedVolumeSource{Sources: sources}}}}
 }
 
 func (a app) container() corev1.Container {

@@ -27,8 +27,8 @@ const User = "operator"
 const (
 	// startingPods is how many pods may be on their way before the next Deployment is made.
 	startingPods = 500
-	// stalledAfter is how long Deploy waits for one more pod to become ready.
-	stalledAfter = 2 * time.Minute
+	// stalledAfter is how long Deploy waits for one more pod to become ready. The scheduler may first have the pods of many other parts to place.
+	stalledAfter = 5 * time.Minute
 	pollEvery    = 100 * time.Millisecond
 )
 
@@ -38,6 +38,7 @@ type Workload struct {
 	CrashingService     bool    `json:"crashing_service"`
 	ReadyBetweenCrashes bool    `json:"ready_between_crashes"` // since those pods have no readiness probe
 	Services            int     `json:"services"`              // how many of the other Deployments have one
+	Mounts              int     `json:"mounts"`                // how many ConfigMaps each pod uses, and how many Secrets
 }
 
 // An Operator is safe for concurrent use.
@@ -94,12 +95,13 @@ func (o *Operator) Deploy(ctx context.Context, progress io.Writer) (err error) {
 }
 
 // create may be called again after it has failed.
-func (o *Operator) create(ctx context.Context, as kubernetes.Interface, a app) error {
-	return errors.Join(
-		fleet.Made(as.CoreV1().ConfigMaps(a.namespace).Create(ctx, a.configMap(), metav1.CreateOptions{})),
-		fleet.Made(as.CoreV1().Secrets(a.namespace).Create(ctx, a.secret(), metav1.CreateOptions{})),
-		fleet.Made(as.AppsV1().Deployments(a.namespace).Create(ctx, a.deployment(o.Load.Part), metav1.CreateOptions{})),
-	)
+func (o *Operator) create(ctx context.Context, as kubernetes.Interface, a app) (err error) {
+	for _, mounted := range append(a.furtherMounts(), a) {
+		err = errors.Join(err,
+			fleet.Made(as.CoreV1().ConfigMaps(a.namespace).Create(ctx, mounted.configMap(), metav1.CreateOptions{})),
+			fleet.Made(as.CoreV1().Secrets(a.namespace).Create(ctx, mounted.secret(), metav1.CreateOptions{})))
+	}
+	return errors.Join(err, fleet.Made(as.AppsV1().Deployments(a.namespace).Create(ctx, a.deployment(o.Load.Part), metav1.CreateOptions{})))
 }
 
 // awaitReady returns once so many pods are ready.
