@@ -19,6 +19,7 @@ type directFlags struct {
 	resources, authorizers []string
 	files                  clearance.Files
 	unaudited              bool
+	acceptedRelease        string
 	dir, config, cert, key string
 }
 
@@ -32,6 +33,9 @@ func (f *directFlags) add(cmd *cobra.Command) {
 	// This keeps direct writes where the apiservers have an audit policy. It is off by default, since no test finds every rule that the gateway's copy
 	// of the policy lacks. Turn it on if the nodes' Events and Leases need no audit. See journal/bugs/a-direct-write-misses-the-audit-log.md.
 	flags.BoolVar(&f.unaudited, "direct-unaudited", false, "with --direct: write directly even if the apiservers have an audit policy, since these writes need no audit")
+	// This keeps direct writes through an upgrade to the next release of Kubernetes. It is off by default, since no test can find every new source of
+	// rules. Turn it on if no gateway knows that release yet, and `keyspace-gateway check` passes. See journal/upgrades-of-kubernetes.md.
+	flags.StringVar(&f.acceptedRelease, "direct-accept-release", "", "with --direct: give "+clearance.NextRelease()+" to write directly beside that release of Kubernetes too, if it passes the gateway's tests")
 	flags.StringSliceVar(&f.authorizers, "authorization-mode", nil, "with --direct: the apiservers' authorizers in their order, if one is a webhook")
 	flags.StringVar(&f.dir, "dir", "", "with --direct: the directory that the store runs from on this machine")
 	flags.StringVar(&f.config, "config", "", "with --direct: the store's cluster file, on a machine that runs none of it")
@@ -48,6 +52,13 @@ func (f *directFlags) options() (_ *direct.Options, err error) {
 		return nil, nil
 	}
 	o := &direct.Options{Settings: clearance.Settings{Files: f.files, Unaudited: f.unaudited, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
+	if f.acceptedRelease != "" {
+		err = clearance.CheckAcceptable(f.acceptedRelease)
+		if err != nil {
+			return nil, fmt.Errorf("--direct-accept-release: %w", err)
+		}
+		o.AcceptedRelease = f.acceptedRelease
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.resources))) {
 		resource := clearance.Resource(name)
 		if resource != clearance.Events && resource != clearance.Leases {

@@ -47,12 +47,19 @@ func serveCommand() *cobra.Command {
 			return o.run(cmd)
 		},
 	}
+	o.addFlags(cmd)
+	cobra.CheckErr(cmd.MarkFlagRequired("listen"))
+	return cmd
+}
+
+// addFlags also serves the check command, so that it can be given a gateway's whole command line.
+func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	required := func(value *string, name, usage string) {
 		flags.StringVar(value, name, "", usage)
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
-	required(&o.listen, "listen", "the address that nodes connect to, such as :6444")
+	flags.StringVar(&o.listen, "listen", "", "the address that nodes connect to, such as :6444")
 	required(&o.Files.Kubeconfig, "kubeconfig", "names an apiserver, its authority, and the user as whom the gateway asks its own questions")
 	required(&o.Files.Cert, "tls-cert-file", "the certificate that nodes are shown")
 	required(&o.Files.Key, "tls-private-key-file", "the key of --tls-cert-file")
@@ -66,7 +73,6 @@ func serveCommand() *cobra.Command {
 	flags.StringVar(&o.metricsListen, "metrics-listen", "", "an address at which to serve /metrics, /livez and /readyz, without TLS")
 	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay-duration", 5*time.Second, "how long to go on serving after a signal, while /readyz fails, so that load balancers can notice")
 	o.direct.add(cmd)
-	return cmd
 }
 
 func (o *serveOptions) run(cmd *cobra.Command) error {

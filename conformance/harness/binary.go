@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -53,6 +54,19 @@ func GatewayBinary(t testing.TB) string {
 	return name
 }
 
+// GatewayComparedUpTo returns a keyspace-gateway to which every release of Kubernetes after the given one is new.
+func GatewayComparedUpTo(t testing.TB, release string) string {
+	t.Helper()
+	name, err := makeProgram("gateway-"+release, func(root, name string) error {
+		link := "-X example.com/keyspace.git/internal/gateway/clearance.newestCompared=" + release
+		return runIn(root, "go", "build", "-buildvcs=false", "-ldflags", link, "-o", name, "./cmd/keyspace-gateway")
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return name
+}
+
 // build relies on the go command to leave the program alone while it is current.
 func build(tags string) (string, error) {
 	return makeProgram(tags, func(root, name string) error {
@@ -70,12 +84,13 @@ var checkout = sync.OnceValues(func() (string, error) {
 })
 
 // makeProgram has compile put a program in a folder of the checkout's bin. The lock is for test packages that run at once.
+// Programs are built by the test's own release of Go, which is not the same in all modules.
 func makeProgram(folder string, compile func(root, name string) error) (string, error) {
 	root, err := checkout()
 	if err != nil {
 		return "", err
 	}
-	dir := filepath.Join(root, "bin", "test", folder)
+	dir := filepath.Join(root, "bin", "test", runtime.Version(), folder)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}

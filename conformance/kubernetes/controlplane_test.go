@@ -44,7 +44,8 @@ type controlPlane struct {
 	ownFlags   [][]string // of each apiserver
 	processes  []*os.Process
 
-	gatewayFlags []string // beside those of the static pod
+	gatewayFlags   []string // beside those of the static pod
+	gatewayProgram string   // or "" for this checkout's
 }
 
 func needKubernetes(t *testing.T) {

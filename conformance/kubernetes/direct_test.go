@@ -24,7 +24,7 @@ import (
 )
 
 // TestDirect compares a gateway that writes directly with the apiservers behind it. A release of Kubernetes
-// is added to clearance.Compared once this has passed with its kube-apiserver first on the PATH.
+// counts as compared, in package clearance, only once this has passed with its kube-apiserver first on the PATH.
 func TestDirect(t *testing.T) {
 	d := startDirectTest(t)
 	t.Run("ReadOfALease", d.readOfALease)

@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"flag"
@@ -103,7 +104,7 @@ func (p *controlPlane) startGateway(apiservers ...string) gateway {
 	}
 	log := p.path("gateway-" + port + ".log")
 	args := slices.Concat(container.Command[1:], p.gatewayFlags)
-	process := startProcess(p.t, log, harness.GatewayBinary(p.t), args...)
+	process := startProcess(p.t, log, cmp.Or(p.gatewayProgram, harness.GatewayBinary(p.t)), args...)
 	for _, probe := range []*core.HTTPGetAction{container.LivenessProbe.HTTPGet, container.ReadinessProbe.HTTPGet} {
 		eventually(p.t, patience, "a gateway's "+probe.Path, func() bool {
 			return page(fmt.Sprintf("http://%s:%d%s", probe.Host, probe.Port.IntVal, probe.Path)) == "ok\n"

@@ -17,7 +17,8 @@
 //
 //	inspector.go   examines one apiserver, and has its storage probed
 //	finding.go     tells an objection from silence
-//	questions.go   asks for its release, what nodes may do, and which kinds of rules it serves
+//	releases.go    knows which releases of Kubernetes it may run
+//	questions.go   asks what nodes may do, and which kinds of rules it serves
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	audit.go       keeps which writes its audit policy is known to leave out
@@ -79,6 +80,8 @@ type Settings struct {
 	NodeAuthorizerFirst bool
 	// Unaudited is the operator's word that these writes need no audit. Without it, any audit policy at an apiserver has them forwarded.
 	Unaudited bool
+	// AcceptedRelease is "" or has passed CheckAcceptable. It is the operator's word that this release may be judged by the tests alone.
+	AcceptedRelease string
 }
 
 // Options configures a Clearance.
@@ -88,6 +91,8 @@ type Options struct {
 	Store      Store
 	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
 	Probe func(context.Context, APIServer, schema.GroupResource) error
+	// ProbeAsNode is Probe as a made-up node, with more shapes, and with writes that must be refused. It is used only on the AcceptedRelease.
+	ProbeAsNode func(context.Context, APIServer, schema.GroupResource) error
 	// Refusal says why the store has lately taken no write of a resource. Those stay cleared, since only the next shows whether that has passed.
 	Refusal func(Resource) error
 	Log     *slog.Logger
@@ -111,7 +116,7 @@ type Clearance struct {
 type verdict struct {
 	until time.Time
 	files *rules // by which it was judged
-	usual bool   // such writes are cleared, unless a rule singles out their node or namespace
+	fault error  // nil if such writes are cleared, unless a rule singles out their node or namespace
 }
 
 // Start gathers evidence until ctx ends. It fails only if the files are unusable.
@@ -165,7 +170,13 @@ func (c *Clearance) InForce(op Op) bool { return c.verdicts[op].Load().inForce()
 // ClearsAsARule reports whether writes of a kind are cleared, but for those of any nodes or namespaces that a rule singles out.
 func (c *Clearance) ClearsAsARule(op Op) bool {
 	v := c.verdicts[op].Load()
-	return v.inForce() && v.usual
+	return v.inForce() && v.fault == nil
+}
+
+// WhyForwarded is nil if writes of a kind were cleared as a rule at the last verdict. conclusive is false while evidence is only lacking.
+func (c *Clearance) WhyForwarded(op Op) (conclusive bool, reason error) {
+	v := c.verdicts[op].Load()
+	return v.inForce() || objects(v.fault), v.fault
 }
 
 func (v *verdict) inForce() bool { return v != nil && time.Until(v.until) > 0 }
@@ -196,7 +207,7 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 		files := c.files.Load()
 		sum := c.sum(op, files)
 		err := cmp.Or(sum.fault(), c.obstacle(op, files))
-		c.verdicts[op].Store(&verdict{sum.at.Add(Freshness), files, err == nil})
+		c.verdicts[op].Store(&verdict{sum.at.Add(Freshness), files, err})
 		switch {
 		case fmt.Sprint(err) == reported[op]:
 		case err == nil:

@@ -9,25 +9,9 @@ import (
 	"time"
 
 	"k8s.io/apimachinery/pkg/labels"
-	"k8s.io/apimachinery/pkg/version"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
-
-func TestOnlyComparedReleasesPass(t *testing.T) {
-	for v, want := range map[version.Info]bool{
-		{Major: "1", Minor: "31+"}: true,
-		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "34"}: true,
-		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "33"}: false,
-		{Major: "1", Minor: "35", EmulationMajor: "1", EmulationMinor: "34"}: false,
-		{Major: "1", Minor: "99"}: false,
-		{}:                        false,
-	} {
-		if err := checkVersion(v); (err == nil) != want || err != nil && !objects(err) {
-			t.Errorf("%#v: %v", v, err)
-		}
-	}
-}
 
 func TestPluginsAndAuthorizers(t *testing.T) {
 	plugin := func(name string) string {

@@ -34,7 +34,7 @@ type inspector struct {
 	mu          sync.Mutex
 	heardAt     time.Time // when it last answered a check
 	concludedAt time.Time // when it last gave a check the evidence that it asked for
-	general     finding   // that it runs a compared release, and answers all the questions
+	general     finding   // that it runs a compared or accepted release, and answers all the questions
 	findings    [opCount]opFindings
 }
 
@@ -136,7 +136,7 @@ func (i *inspector) startSlowChecks(ctx context.Context, running *sync.WaitGroup
 	ctx, end := context.WithCancel(ctx)
 	running.Go(func() { i.keepCounting(ctx, found) })
 	for _, op := range slices.CompactFunc(slices.Clone(i.ops), func(a, b Op) bool { return a.API() == b.API() }) {
-		running.Go(func() { i.keepProbing(ctx, op) })
+		running.Go(func() { i.keepProbing(ctx, op, found.compared) })
 	}
 	return end
 }
@@ -146,13 +146,16 @@ func (i *inspector) startSlowChecks(ctx context.Context, running *sync.WaitGroup
 // The metrics cost an apiserver as much as a hundred small requests. So they are read only if something else shows a change,
 // or while the order of the authorizers matters, since nothing else shows that those have been reloaded.
 func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, error) {
-	err := checkRelease(ctx, i.server)
+	compared, err := checkRelease(ctx, i.server, i.options.AcceptedRelease)
 	if err != nil {
 		return nil, err
 	}
 	err = i.checkPermissions(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if examined != nil && examined.compared != compared { // it was replaced between two questions of the last check
+		examined = nil
 	}
 	if examined != nil {
 		same, err := unchanged(ctx, i.server, examined)
@@ -170,6 +173,7 @@ func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, err
 		return nil, err
 	}
 	found := readPlugins(ctx, i.server)
+	found.compared = compared
 	if examined != nil && found.loaded == examined.loaded && found.auditing == examined.auditing {
 		return examined, found.err
 	}
@@ -191,7 +195,8 @@ func (i *inspector) checkPermissions(ctx context.Context) error {
 }
 
 // keepProbing serves all ops of an API, given the first. It goes on because an apiserver can reload its encryption.
-func (i *inspector) keepProbing(ctx context.Context, first Op) {
+// A release that was not compared must also pass the probe as a node. Once is enough, since that tests what is compiled into the apiserver.
+func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 	learn := func(of func(*opFindings) *finding, err error) {
 		for _, op := range i.ops {
 			if op.API() == first.API() {
@@ -199,9 +204,13 @@ func (i *inspector) keepProbing(ctx context.Context, first Op) {
 			}
 		}
 	}
-	probed, pluginsKnown := false, false
+	probed, pluginsKnown, nodesRulesKnown := false, false, compared
 	i.repeat(ctx, func(ctx context.Context) bool {
 		stored := i.options.Probe(ctx, i.server, first.API())
+		if stored == nil && !nodesRulesKnown {
+			stored = i.options.ProbeAsNode(ctx, i.server, first.API())
+			nodesRulesKnown = stored == nil
+		}
 		if hasStatus(stored, http.StatusInternalServerError) { // a write gets 500 while its shard is down or full
 			stored = errors.New(stored.Error())
 		}

@@ -140,6 +140,10 @@ func (a *modelAPIServer) Ask(ctx context.Context, _, path, _ string, _ []byte, a
 	return json.NewDecoder(body).Decode(answer)
 }
 
+func (a *modelAPIServer) AskAs(ctx context.Context, _ user.Info, method, path, contentType string, body []byte, answer any) error {
+	return a.Ask(ctx, method, path, contentType, body, answer)
+}
+
 func (a *modelAPIServer) Open(ctx context.Context, uri string) (io.ReadCloser, error) {
 	err := a.reach(ctx)
 	if err != nil {

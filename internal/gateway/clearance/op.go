@@ -67,10 +67,15 @@ func (o Op) API() schema.GroupResource {
 	return schema.GroupResource{Group: ops[o].group, Resource: string(o.Resource())}
 }
 
+// NodeNamed returns a user who has only the groups that every node has.
+func NodeNamed(name string) user.Info {
+	return &user.DefaultInfo{Name: NodePrefix + name, Groups: []string{user.NodesGroup, user.AllAuthenticated}}
+}
+
 // example returns a request of a made-up node, in a made-up namespace if the op allows that.
 func (o Op) example() (node user.Info, namespace, name string) {
 	name = "keyspace-gateway-" + strings.ToLower(rand.Text())
-	node, namespace = &user.DefaultInfo{Name: NodePrefix + name, Groups: []string{user.NodesGroup, user.AllAuthenticated}}, name
+	node, namespace = NodeNamed(name), name
 	if o.Resource() == Leases {
 		namespace = core.NamespaceNodeLease
 	}

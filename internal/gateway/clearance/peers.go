@@ -16,6 +16,7 @@ type APIServer interface {
 	Ready() bool
 	Health() int32
 	Ask(ctx context.Context, method, path, contentType string, body []byte, answer any) error
+	AskAs(ctx context.Context, who user.Info, method, path, contentType string, body []byte, answer any) error
 	Open(ctx context.Context, path string) (io.ReadCloser, error)
 	Feign(ctx context.Context, who user.Info, method, path string) error
 }

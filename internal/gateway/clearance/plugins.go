@@ -47,6 +47,7 @@ type plugins struct {
 	loaded                 string            // tells one loading of its settings from another
 	constant               map[string]string // the values of the constantSeries
 	auditing               bool              // it has a series that only an audit policy gives
+	compared               bool              // its release is. Only inspector.check sets this
 	tally
 	err error
 }

@@ -12,14 +12,10 @@ import (
 	authorization "k8s.io/api/authorization/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
-	"k8s.io/apimachinery/pkg/version"
 )
 
 // NodePrefix comes before a node's name in its user's.
 const NodePrefix = "system:node:"
-
-// Compared has the releases of Kubernetes with which TestDirect, in conformance/kubernetes, has passed.
-var Compared = []string{"1.31", "1.32", "1.33", "1.34", "1.35", "1.36", "1.37"}
 
 func get(ctx context.Context, server APIServer, path string, answer any) error {
 	return server.Ask(ctx, http.MethodGet, path, runtime.ContentTypeJSON, nil, answer)
@@ -31,26 +27,6 @@ func review(ctx context.Context, server APIServer, resource string, question, an
 		return err
 	}
 	return server.Ask(ctx, http.MethodPost, "/apis/authorization.k8s.io/v1/"+resource, runtime.ContentTypeJSON, body, answer)
-}
-
-func checkRelease(ctx context.Context, server APIServer) error {
-	var v version.Info
-	err := get(ctx, server, "/version", &v)
-	if err != nil {
-		return err
-	}
-	return checkVersion(v)
-}
-
-func checkVersion(v version.Info) error {
-	release, emulated := v.Major+"."+strings.TrimSuffix(v.Minor, "+"), v.EmulationMajor+"."+v.EmulationMinor
-	if v.EmulationMinor != "" && emulated != release {
-		release += " as " + emulated
-	}
-	if !slices.Contains(Compared, release) {
-		return ObjectionError(fmt.Sprintf("it runs Kubernetes %s, and this gateway was compared only with %s", release, strings.Join(Compared, ", ")))
-	}
-	return nil
 }
 
 // checkPermission asks about a node and a namespace whose names nobody can have known. Authorizers other than webhooks

@@ -9,6 +9,7 @@ package direct
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -35,6 +36,8 @@ type Writer struct {
 	finder    *finder.Finder // nil unless it writes Events
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
+	// atomicSeries is the form that the last probe of events.k8s.io has seen. While the apiservers' releases differ, either is one that they store.
+	atomicSeries atomic.Bool
 }
 
 // A table is where one resource is stored.
@@ -65,7 +68,8 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
 	d.Clearance, err = clearance.Start(ctx, clearance.Options{
-		Settings: o.Settings, APIServers: clearance.APIServersOf(apiservers), Store: storedRules{d.unified, o.Cluster.EtcdPrefix}, Probe: d.probe, Refusal: d.refusal, Log: log,
+		Settings: o.Settings, APIServers: clearance.APIServersOf(apiservers), Store: storedRules{d.unified, o.Cluster.EtcdPrefix},
+		Probe: d.probe, ProbeAsNode: d.probeAsNode, Refusal: d.refusal, Log: log,
 	})
 	return d, err
 }

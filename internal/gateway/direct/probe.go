@@ -18,6 +18,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
+	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/objects"
@@ -34,26 +35,38 @@ const (
 // A probe has an apiserver write an object of its own, and compares what reaches the store with what the gateway would have
 // put there, byte for byte. That finds another store, prefix or encoding, encryption, and any change that is made to every object.
 type probe struct {
-	server           clearance.APIServer
-	table            *table
-	collection, name string
+	server          clearance.APIServer
+	node            user.Info // who writes, or nil for the gateway's own user
+	table           *table
+	api             schema.GroupResource
+	namespace, name string
 
-	stored   store.Copy
-	ttlLease int64
+	stored       store.Copy
+	ttlLease     int64
+	atomicSeries bool // is the form in which the last write was stored
 }
 
-func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api schema.GroupResource) error {
-	p := &probe{server: server, table: d.tables[clearance.Resource(api.Resource)], collection: corePath, name: "keyspace-gateway-" + strings.ToLower(rand.Text())}
-	run := p.event
+func (d *Writer) newProbe(server clearance.APIServer, api schema.GroupResource) *probe {
+	return &probe{server: server, table: d.tables[clearance.Resource(api.Resource)], api: api, namespace: probeNamespace, name: madeUpName()}
+}
+
+func madeUpName() string { return "keyspace-gateway-" + strings.ToLower(rand.Text()) }
+
+func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api schema.GroupResource) (err error) {
+	p := d.newProbe(server, api)
+	defer p.cleanUp(ctx, nil)
 	switch api.Group {
 	case coordination.GroupName:
-		p.collection, run = leasesPath, p.lease
+		_, err = p.lease(ctx)
 	case events.GroupName:
-		p.collection, run = seriesPath, p.series
+		err = p.series(ctx, p.plainSeries())
+		if err == nil {
+			d.atomicSeries.Store(p.atomicSeries)
+		}
+	default:
+		err = p.event(ctx, p.plainEvent())
 	}
-	p.collection += probeNamespace + "/" + api.Resource
-	defer p.cleanUp(ctx)
-	if err := run(ctx); err != nil {
+	if err != nil {
 		return fmt.Errorf("probe how it stores %s: %w", api, err)
 	}
 	return d.learnTTL(p.table.shard, p.ttlLease)
@@ -74,55 +87,92 @@ func (d *Writer) learnTTL(shard *store.Shard, lease int64) (err error) {
 	return nil
 }
 
-func (p *probe) cleanUp(ctx context.Context) {
+// path returns where a request for the probe's object goes.
+func (p *probe) path(method string) string {
+	root := map[string]string{"": corePath, events.GroupName: seriesPath, coordination.GroupName: leasesPath}[p.api.Group]
+	collection := root + p.namespace + "/" + p.api.Resource
+	if method == http.MethodPost {
+		return collection
+	}
+	return collection + "/" + p.name
+}
+
+// ask sends a request as a node, or as the gateway's own user for nil.
+func (p *probe) ask(ctx context.Context, node user.Info, method, query string, content, answer any) (body []byte, err error) {
+	body, err = json.Marshal(content)
+	if err != nil {
+		return nil, err
+	}
+	if node == nil {
+		return body, p.server.Ask(ctx, method, p.path(method)+query, contentTypeOf(method), body, answer)
+	}
+	return body, p.server.AskAs(ctx, node, method, p.path(method)+query, contentTypeOf(method), body, answer)
+}
+
+func contentTypeOf(method string) string {
+	if method == http.MethodPatch {
+		return string(types.StrategicMergePatchType)
+	}
+	return runtime.ContentTypeJSON
+}
+
+func (p *probe) cleanUp(ctx context.Context, node user.Info) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpTimeout)
 	defer cancel()
-	_ = p.server.Ask(ctx, http.MethodDelete, p.collection+"/"+p.name, runtime.ContentTypeJSON, nil, nil) // one that stays does no harm
+	_, _ = p.ask(ctx, node, http.MethodDelete, "", metav1.DeleteOptions{}, nil) // one that stays does no harm
 }
 
-func (p *probe) event(ctx context.Context) error {
-	if err := p.compare(ctx, clearance.CreateEvent, http.MethodPost, runtime.ContentTypeJSON, &core.Event{
+func (p *probe) plainEvent() *core.Event {
+	return &core.Event{
 		TypeMeta: metav1.TypeMeta{APIVersion: "v1", Kind: "Event"}, ObjectMeta: metav1.ObjectMeta{Name: p.name},
-		InvolvedObject: core.ObjectReference{Namespace: probeNamespace, Name: p.name}, Source: core.EventSource{Component: upstream.UserAgent},
+		InvolvedObject: core.ObjectReference{Namespace: p.namespace, Name: p.name}, Source: core.EventSource{Component: upstream.UserAgent},
 		Type: core.EventTypeNormal, Reason: "Probe", Message: "The gateway checks how Events are stored", Count: 1, LastTimestamp: metav1.Now(),
-	}); err != nil {
-		return err
 	}
-	return p.compare(ctx, clearance.PatchEvent, http.MethodPatch, string(types.StrategicMergePatchType), map[string]int{"count": 2})
 }
 
-func (p *probe) series(ctx context.Context) error {
-	if err := p.compare(ctx, clearance.CreateSeries, http.MethodPost, runtime.ContentTypeJSON, &events.Event{
+func (p *probe) event(ctx context.Context, event *core.Event) error {
+	err := p.compare(ctx, clearance.CreateEvent, http.MethodPost, event)
+	if err != nil {
+		return err
+	}
+	return p.compare(ctx, clearance.PatchEvent, http.MethodPatch, map[string]int{"count": 2})
+}
+
+func (p *probe) plainSeries() *events.Event {
+	return &events.Event{
 		TypeMeta: metav1.TypeMeta{APIVersion: events.SchemeGroupVersion.String(), Kind: "Event"}, ObjectMeta: metav1.ObjectMeta{Name: p.name},
-		Regarding: core.ObjectReference{Namespace: probeNamespace, Name: p.name}, ReportingController: upstream.UserAgent, ReportingInstance: p.name,
+		Regarding: core.ObjectReference{Namespace: p.namespace, Name: p.name}, ReportingController: upstream.UserAgent, ReportingInstance: p.name,
 		Type: core.EventTypeNormal, Reason: "Probe", Action: "Probe", EventTime: metav1.NowMicro(),
-	}); err != nil {
-		return err
 	}
-	return p.compare(ctx, clearance.PatchSeries, http.MethodPatch, string(types.StrategicMergePatchType),
-		map[string]events.EventSeries{"series": {Count: 2, LastObservedTime: metav1.NowMicro()}})
 }
 
-func (p *probe) lease(ctx context.Context) error {
-	lease := &coordination.Lease{ObjectMeta: metav1.ObjectMeta{Name: p.name}, Spec: coordination.LeaseSpec{HolderIdentity: &p.name, RenewTime: new(metav1.NowMicro())}}
-	if _, err := p.send(ctx, http.MethodPost, runtime.ContentTypeJSON, lease, lease); err != nil {
+func (p *probe) series(ctx context.Context, event *events.Event) error {
+	err := p.compare(ctx, clearance.CreateSeries, http.MethodPost, event)
+	if err != nil {
 		return err
+	}
+	return p.compare(ctx, clearance.PatchSeries, http.MethodPatch, map[string]events.EventSeries{"series": {Count: 2, LastObservedTime: metav1.NowMicro()}})
+}
+
+// lease returns the renewal that it has sent, which is stale by then.
+func (p *probe) lease(ctx context.Context) (*coordination.Lease, error) {
+	lease := &coordination.Lease{
+		ObjectMeta: metav1.ObjectMeta{Name: p.name},
+		Spec:       coordination.LeaseSpec{HolderIdentity: &p.name, LeaseDurationSeconds: new(int32(40)), RenewTime: new(metav1.NowMicro())},
+	}
+	_, err := p.send(ctx, http.MethodPost, lease, lease)
+	if err != nil {
+		return nil, err
 	}
 	lease.Spec.RenewTime.Time = lease.Spec.RenewTime.Add(time.Second)
-	return p.compare(ctx, clearance.UpdateLease, http.MethodPut, runtime.ContentTypeJSON, lease)
+	return lease, p.compare(ctx, clearance.UpdateLease, http.MethodPut, lease)
 }
 
 // send has the apiserver make a write, and reads what it has stored.
-func (p *probe) send(ctx context.Context, method, contentType string, content, answer any) (body []byte, err error) {
-	path := p.collection
-	if method != http.MethodPost {
-		path += "/" + p.name
-	}
-	if body, err = json.Marshal(content); err == nil {
-		err = p.server.Ask(ctx, method, path, contentType, body, answer)
-	}
+func (p *probe) send(ctx context.Context, method string, content, answer any) (body []byte, err error) {
+	body, err = p.ask(ctx, p.node, method, "", content, answer)
 	if err == nil {
-		p.stored, p.ttlLease, err = p.table.shard.Get(p.table.key(probeNamespace, p.name))
+		p.stored, p.ttlLease, err = p.table.shard.Get(p.table.key(p.namespace, p.name))
 	}
 	if err == nil && p.stored.Revision == 0 {
 		err = clearance.ObjectionError("it does not keep them in this store, under " + p.table.prefix)
@@ -130,10 +180,10 @@ func (p *probe) send(ctx context.Context, method, contentType string, content, a
 	return body, err
 }
 
-func (p *probe) compare(ctx context.Context, op clearance.Op, method, contentType string, content any) error {
-	var theirs, ours metav1.PartialObjectMetadata
+func (p *probe) compare(ctx context.Context, op clearance.Op, method string, content any) error {
+	var theirs metav1.PartialObjectMetadata
 	old := p.stored
-	body, err := p.send(ctx, method, contentType, content, &theirs)
+	body, err := p.send(ctx, method, content, &theirs)
 	if err != nil {
 		return err
 	}
@@ -145,10 +195,19 @@ func (p *probe) compare(ctx context.Context, op clearance.Op, method, contentTyp
 	if op.Creates() && !now.Equal(&theirs.CreationTimestamp) {
 		return errors.New("its clock passed into the next second during the write")
 	}
-	write, ok := apply(op, objects.Request{Namespace: probeNamespace, Name: p.name, ContentType: contentType, UserAgent: upstream.UserAgent, Body: body, Now: now.Time}, old)
-	if !ok || json.Unmarshal(write.AppendReply(nil, p.stored.Revision, true), &ours) != nil ||
-		!bytes.Equal(bytes.Replace(write.Value, []byte(ours.UID), []byte(theirs.UID), 1), p.stored.Value) {
-		return differs
+	r := objects.Request{Namespace: p.namespace, Name: p.name, ContentType: contentTypeOf(method), UserAgent: upstream.UserAgent, Body: body, Now: now.Time}
+	for _, r.AtomicSeries = range []bool{false, true} {
+		write, ok := apply(op, r, old)
+		if ok && sameButForUID(write, p.stored, theirs.UID) {
+			p.atomicSeries = r.AtomicSeries
+			return nil
+		}
 	}
-	return nil
+	return differs
+}
+
+func sameButForUID(write objects.Write, stored store.Copy, storedUID types.UID) bool {
+	var ours metav1.PartialObjectMetadata
+	err := json.Unmarshal(write.AppendReply(nil, stored.Revision, true), &ours)
+	return err == nil && bytes.Equal(bytes.Replace(write.Value, []byte(ours.UID), []byte(storedUID), 1), stored.Value)
 }

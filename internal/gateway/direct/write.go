@@ -32,6 +32,8 @@ type write struct {
 	body  []byte
 	done  func(Outcome, apicall.Answer)
 
+	atomicSeries bool
+
 	key        string
 	remembered bool // it is being tried on a copy from memory
 	current    bool // it is being tried on what a linearizable read has found
@@ -42,7 +44,7 @@ type write struct {
 //
 // When ctx ends or the request's timeout passes, its calls to the store are canceled, and then it is Lost. So a later read settles it.
 func (d *Writer) Write(ctx context.Context, r Request, body []byte, done func(Outcome, apicall.Answer)) {
-	w := &write{Request: r, ctx: ctx, table: d.tables[r.op.Resource()], body: body, done: done}
+	w := &write{Request: r, ctx: ctx, table: d.tables[r.op.Resource()], body: body, done: done, atomicSeries: d.atomicSeries.Load()}
 	if r.timeout > 0 {
 		var release context.CancelFunc
 		w.ctx, release = context.WithTimeout(ctx, r.timeout)
@@ -108,7 +110,7 @@ func (w *write) reread(found store.Copy, err error) {
 }
 
 func (w *write) request() objects.Request {
-	return objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now()}
+	return objects.Request{Namespace: w.namespace, Name: w.name, ContentType: w.contentType, UserAgent: w.userAgent, Body: w.body, Now: time.Now(), AtomicSeries: w.atomicSeries}
 }
 
 // swap applies the request to a copy, and stores the result if the copy is still current.

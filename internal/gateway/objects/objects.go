@@ -33,6 +33,8 @@ type Request struct {
 	ContentType, UserAgent string
 	Body                   []byte // is not kept
 	Now                    time.Time
+	// AtomicSeries asks for the managed fields of Kubernetes 1.38, in which an Event's series is one field. Earlier releases list its parts.
+	AtomicSeries bool
 }
 
 // A Write is an object that is ready to be stored.

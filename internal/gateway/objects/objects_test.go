@@ -18,11 +18,16 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/managedfields"
 	"k8s.io/apimachinery/pkg/util/strategicpatch"
+	"k8s.io/apimachinery/pkg/util/version"
 	"k8s.io/client-go/applyconfigurations"
 	"k8s.io/client-go/kubernetes/scheme"
+	baseversion "k8s.io/component-base/version"
 )
 
 const asJSON, asProtobuf, asPatch = runtime.ContentTypeJSON, runtime.ContentTypeProtobuf, string(types.StrategicMergePatchType)
+
+// The module conformance/newest runs these tests again, with the libraries of a later release.
+var librariesHaveAtomicSeries = version.MustParse(baseversion.DefaultKubeBinaryVersion).AtLeast(version.MajorMinor(1, 38))
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -51,7 +56,7 @@ func requestFor(o object, mediaType string, body []byte) Request {
 	if body == nil {
 		body = encode(mediaType, o)
 	}
-	return Request{Namespace: o.GetNamespace(), Name: o.GetName(), ContentType: mediaType, UserAgent: "kubelet/v1.34.3 (linux/amd64)", Body: body, Now: time.Now()}
+	return Request{Namespace: o.GetNamespace(), Name: o.GetName(), ContentType: mediaType, UserAgent: "kubelet/v1.34.3 (linux/amd64)", Body: body, Now: time.Now(), AtomicSeries: librariesHaveAtomicSeries}
 }
 
 func checkWrite(t *testing.T, got Write, taken bool, want object) {

@@ -11,7 +11,7 @@ import (
 // The group events.k8s.io has other names for an Event's fields, and counts its repeats in a series. It is stored as a core Event.
 
 // The apiserver's limits in that group.
-const mostWordBytes, mostNoteBytes = 128, 1024
+const mostWordBytes, MostNoteBytes = 128, 1024
 
 // CreateSeries takes the POST of an events.k8s.io/v1 Event.
 func CreateSeries(r Request) (Write, bool) {
@@ -24,7 +24,7 @@ func CreateSeries(r Request) (Write, bool) {
 		ReportingInstance: e.ReportingInstance, Action: e.Action, Reason: e.Reason, InvolvedObject: e.Regarding, Related: e.Related, Message: e.Note, Type: e.Type,
 		Source: e.DeprecatedSource, FirstTimestamp: e.DeprecatedFirstTimestamp, LastTimestamp: e.DeprecatedLastTimestamp, Count: e.DeprecatedCount,
 	}
-	return r.create(&seriesKind, event, plainSeries, seriesFieldsOf)
+	return r.create(&seriesKind, event, plainSeries, func(e *corev1.Event) string { return seriesFieldsOf(e, r.AtomicSeries) })
 }
 
 // asSeries returns an Event for which plainSeries holds as its group shows it.
@@ -43,12 +43,17 @@ func PatchSeries(r Request, stored []byte) (Write, bool) {
 	event := new(corev1.Event)
 	if !r.merges() || !decodeJSON(r.Body, &patch) || patch.Series == nil || !validSeries(patch.Series) ||
 		!decodeProtobuf(stored, eventKind, event) || !r.names(&event.ObjectMeta) || event.ResourceVersion != "" ||
-		!plainSeries(event) || r.soleFields(seriesKind, event.ManagedFields) != seriesFieldsOf(event) ||
-		event.Series != nil && event.Series.Count == patch.Series.Count {
+		!plainSeries(event) || event.Series != nil && event.Series.Count == patch.Series.Count {
+		return Write{}, false
+	}
+	// During an upgrade, the stored fields may be in the other form. A patch that changes both parts of the series leaves nothing of that form.
+	fields := r.soleFields(seriesKind, event.ManagedFields)
+	changesBoth := event.Series != nil && !event.Series.LastObservedTime.Equal(&patch.Series.LastObservedTime)
+	if fields != seriesFieldsOf(event, r.AtomicSeries) && (!changesBoth || fields != seriesFieldsOf(event, !r.AtomicSeries)) {
 		return Write{}, false
 	}
 	event.Series = patch.Series
-	event.ManagedFields = r.entries(seriesKind, seriesFieldsOf(event))
+	event.ManagedFields = r.entries(seriesKind, seriesFieldsOf(event, r.AtomicSeries))
 	return newWrite(&seriesKind, event)
 }
 
@@ -60,7 +65,7 @@ func plainSeries(e *corev1.Event) bool {
 		}
 	}
 	return wellPlaced(e) && exact(e.EventTime) && (e.Series == nil || validSeries(e.Series)) && (e.GenerateName == "" || len(validation.NameIsDNSSubdomain(e.GenerateName, true)) == 0) &&
-		(e.Type == corev1.EventTypeNormal || e.Type == corev1.EventTypeWarning) && len(e.Message) <= mostNoteBytes &&
+		(e.Type == corev1.EventTypeNormal || e.Type == corev1.EventTypeWarning) && len(e.Message) <= MostNoteBytes &&
 		len(content.IsLabelKey(e.ReportingController)) == 0 &&
 		e.Source == corev1.EventSource{} && e.FirstTimestamp.IsZero() && e.LastTimestamp.IsZero() && e.Count == 0
 }
@@ -71,7 +76,7 @@ func validSeries(s *corev1.EventSeries) bool { return s.Count >= 2 && exact(s.La
 func exact(t metav1.MicroTime) bool { return ordinary(t.Time) && t.Nanosecond()%1000 == 0 }
 
 // seriesFieldsOf is fieldsOf, in the names of events.k8s.io.
-func seriesFieldsOf(e *corev1.Event) string {
+func seriesFieldsOf(e *corev1.Event, atomicSeries bool) string {
 	return make(fieldSet, 0, 256).
 		with(true, `"f:action":{},"f:eventTime":{}`).
 		withMetadata(&e.ObjectMeta).
@@ -79,6 +84,7 @@ func seriesFieldsOf(e *corev1.Event) string {
 		with(true, `"f:reason":{},"f:regarding":{}`).
 		with(e.Related != nil, `"f:related":{}`).
 		with(true, `"f:reportingController":{},"f:reportingInstance":{}`).
-		with(e.Series != nil, `"f:series":{".":{},"f:count":{},"f:lastObservedTime":{}}`).
+		with(e.Series != nil && atomicSeries, `"f:series":{}`).
+		with(e.Series != nil && !atomicSeries, `"f:series":{".":{},"f:count":{},"f:lastObservedTime":{}}`).
 		with(true, `"f:type":{}`).String()
 }

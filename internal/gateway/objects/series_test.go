@@ -22,7 +22,7 @@ func TestSeriesAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 			want := &eventsv1.Event{
 				ObjectMeta: usual.ObjectMeta, EventTime: metav1.NowMicro(), Regarding: usual.InvolvedObject, Related: oneOf(dice, nil, &usual.InvolvedObject),
 				ReportingController: "example.com/agent", ReportingInstance: "node-1", Action: "Attaching", Reason: "Failed", Type: corev1.EventTypeWarning,
-				Note: oneOf(dice, "", "<é>", strings.Repeat("x", mostNoteBytes)), Series: oneOf(dice, nil, &eventsv1.EventSeries{Count: 9, LastObservedTime: metav1.NowMicro()}),
+				Note: oneOf(dice, "", "<é>", strings.Repeat("x", MostNoteBytes)), Series: oneOf(dice, nil, &eventsv1.EventSeries{Count: 9, LastObservedTime: metav1.NowMicro()}),
 			}
 			want.Annotations = oneOf(dice, nil, map[string]string{"a": ""})
 			got, taken := CreateSeries(requestFor(want, oneOf(dice, asJSON, asProtobuf), nil))
@@ -45,6 +45,38 @@ func TestSeriesAreWhatKubernetesOwnCodeMakes(t *testing.T) {
 				got, taken = PatchSeries(requestFor(want, asPatch, must(json.Marshal(map[string]any{"series": patched.Series}))), got.Value)
 				want = must(fields.Update(want, patched, "kubelet")).(*eventsv1.Event)
 			}
+		}
+	})
+}
+
+func TestASeriesInTheOtherReleasesFormIsPatchedAsKubernetesOwnCodeDoes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		usual, first := usualEvent(), metav1.NowMicro()
+		create := requestFor(&eventsv1.Event{
+			ObjectMeta: usual.ObjectMeta, EventTime: first, Regarding: usual.InvolvedObject, ReportingController: "example.com/agent", ReportingInstance: "node-1",
+			Action: "Attaching", Reason: "Failed", Type: corev1.EventTypeWarning, Series: &eventsv1.EventSeries{Count: 2, LastObservedTime: first},
+		}, asProtobuf, nil)
+		create.AtomicSeries = !librariesHaveAtomicSeries
+		stored, _ := CreateSeries(create)
+		old := stored.objectAt(7).(*eventsv1.Event)
+		patch := func(to *eventsv1.EventSeries) (Write, bool) {
+			return PatchSeries(requestFor(old, asPatch, must(json.Marshal(map[string]any{"series": to}))), stored.Value)
+		}
+
+		time.Sleep(time.Second)
+		patched := old.DeepCopy()
+		patched.Series = &eventsv1.EventSeries{Count: 3, LastObservedTime: metav1.NowMicro()}
+		got, taken := patch(patched.Series)
+		want := must(tracker(seriesKind).Update(old, patched, "kubelet"))
+		if !taken {
+			t.Fatal("the patch was declined")
+		}
+		if !bytes.Equal(got.AppendReply(nil, 7, false), encode(asProtobuf, want)) {
+			t.Errorf("the reply is\n%v, want\n%v", got.objectAt(7), want)
+		}
+		_, taken = patch(&eventsv1.EventSeries{Count: 3, LastObservedTime: first})
+		if taken {
+			t.Error("a patch of the count alone was taken, after which Kubernetes 1.37 would not list the time")
 		}
 	})
 }

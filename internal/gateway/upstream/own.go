@@ -54,6 +54,18 @@ func (s *Server) Ask(ctx context.Context, method, path, contentType string, body
 	return err
 }
 
+// AskAs is Ask for a made-up user.
+func (s *Server) AskAs(ctx context.Context, who user.Info, method, path, contentType string, body []byte, answer any) error {
+	r := s.request(ctx, method, path, string(body))
+	r.Header.Set("Content-Type", contentType)
+	response, err := s.send(r, apicall.Other, identity.Caller{User: &identity.User{Info: who}, Known: true})
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	return decode(r, response, answer)
+}
+
 // Ask is Server's, at the fittest apiserver, with a body of JSON.
 func (s *Set) Ask(ctx context.Context, method, path string, body []byte, answer any) error {
 	return s.choose(apicall.Other, identity.Caller{}, nil).Ask(ctx, method, path, "application/json", body, answer)
