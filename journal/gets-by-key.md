@@ -1,10 +1,9 @@
 # Gets that settle only their key
 
-**State: built and measured, and not in the product.** The code is in `trials/`. **Marks are chosen for gets.** For lists no option is good enough yet. [What is left](#what-is-left) is at the end.
+**Marks are in the product, for gets.** The other options are in `trials/`.
 
 | Patch | Holds | Applies to |
 |---|---|---|
-| `trials/gets-by-key.patch` | **Marks**, on plain shards and stripes, with the simulation, tests and the manual | main |
 | `trials/brisk-recalls.patch` | **Brisk recalls** alone, which keep today's promise | main |
 | `trials/gets-by-key-and-brisk-lists.patch` | Both of those, and **recalls at stripes** for lists | main |
 | `trials/gets-by-key-and-hedged-lists.patch` | The same, but it asks the stripes only when permits are slow. It differs in one function, `settleAll` | main |

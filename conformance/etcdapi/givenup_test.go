@@ -102,6 +102,11 @@ var writingCalls = map[string]writingCall{
 		key := fmt.Sprint(defaultKey, t.Name())
 		return func(ctx context.Context) { _, _ = c.Put(ctx, key, "") }, func() bool { return get(t, elsewhere, key).Count > 0 }
 	},
+	"range delete": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		prefix := fmt.Sprint(defaultKey, t.Name(), "/")
+		put(t, c, prefix+"key", "")
+		return func(ctx context.Context) { _, _ = c.Delete(ctx, prefix, clientv3.WithPrefix()) }, func() bool { return get(t, elsewhere, prefix+"key").Count == 0 }
+	},
 	"revoke": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
 		key, id := fmt.Sprint(defaultKey, t.Name()), grant(t, c, 600)
 		put(t, c, key, "", clientv3.WithLease(id))
@@ -152,9 +157,9 @@ var writingCalls = map[string]writingCall{
 }
 
 // settleEachCall gives up each kind of call on its way, reads that much later, and then lets the request arrive well ahead of its cancel.
-func settleEachCall(t *testing.T, readAfter time.Duration) {
+func settleEachCall(t *testing.T, config string, readAfter time.Duration) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [pods, default]"})
+	cluster := harness.Start(t, harness.Options{Config: config})
 	endpoints := cluster.Endpoints("")
 	elsewhere := cluster.Dial(nil, endpoints[1])
 	for name, ready := range writingCalls {
@@ -177,9 +182,17 @@ func settleEachCall(t *testing.T, readAfter time.Duration) {
 	}
 }
 
-func TestNoCallThatWasGivenUpLongAgoIsApplied(t *testing.T) { settleEachCall(t, time.Second) }
+func TestNoCallThatWasGivenUpLongAgoIsApplied(t *testing.T) {
+	settleEachCall(t, "shards: [pods, default]", time.Second)
+}
 
-func TestAReadSettlesACallThatWasJustGivenUp(t *testing.T) { settleEachCall(t, 0) }
+func TestAReadSettlesACallThatWasJustGivenUp(t *testing.T) {
+	settleEachCall(t, "shards: [pods, default]", 0)
+}
+
+func TestAReadOfStripesSettlesACallThatWasJustGivenUp(t *testing.T) {
+	settleEachCall(t, "shards: [{name: pods, replicas: 1}, {name: default, stripes: 2, replicas: 1}]", 0)
+}
 
 func TestWhatATxnReadsSettlesAPutThatWasJustGivenUp(t *testing.T) {
 	t.Parallel()
@@ -270,12 +283,25 @@ func TestAHealthCheckKeepsAnOrderedClientsRevisionsInOrder(t *testing.T) {
 	}
 }
 
-func TestTheRevisionOfAConflictSettlesOtherKeys(t *testing.T) {
+func TestTheRevisionOfAReadSettlesTheKeysThatItCovers(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
-	const other = defaultKey + "/other"
-	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(other), ">", 0)}, []clientv3.Op{clientv3.OpPut(other, "")}, nil)
-	must(t, missedAtItsRevision(t, cluster, "", defaultKey, swap))
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	for _, resource := range []string{"/registry/pods", "/registry/events"} {
+		for name, read := range map[string]func(key string) clientv3.Op{
+			"get": func(key string) clientv3.Op { return clientv3.OpGet(key) },
+			"conflict": func(key string) clientv3.Op {
+				return clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(key), ">", 0)}, []clientv3.Op{clientv3.OpPut(key, "")}, nil)
+			},
+			"bare-prefix": func(string) clientv3.Op { return clientv3.OpGet(resource) },
+			"slash":       func(string) clientv3.Op { return clientv3.OpGet(resource + "/") },
+			"list":        func(string) clientv3.Op { return clientv3.OpGet(resource+"/ns/", clientv3.WithPrefix()) },
+		} {
+			key := resource + "/ns/" + name
+			if err := missedAtItsRevision(t, cluster, "", key, read(key)); err != nil {
+				t.Errorf("%s: %v", key, err)
+			}
+		}
+	}
 }
 
 // Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.
@@ -286,6 +312,13 @@ func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
 // Reads wait for this one only after they have overtaken its write.
 func TestReadsDoNotStarveAVeryFarClientsWrites(t *testing.T) {
 	writeBesideReads(t, 550*time.Millisecond, 2)
+}
+
+func TestListsDoNotStarveAFarClientsWrites(t *testing.T) {
+	writeBeside(t, 100*time.Millisecond, 5, func(ctx context.Context, c *clientv3.Client) error {
+		_, err := c.Get(ctx, defaultKey, clientv3.WithPrefix())
+		return err
+	})
 }
 
 func writeBesideReads(t *testing.T, lag time.Duration, writes int) {

@@ -2,20 +2,22 @@ package faults
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-// kube-apiserver reads one key for a revision, and answers a list from its cache as of that.
-func TestAReadOfOneStripeSettlesTheWritesOfAll(t *testing.T) {
+// kube-apiserver gets a bare prefix for a revision, and answers a list from its cache as of that.
+func TestAGetOfABarePrefixSettlesTheWritesOfAllStripes(t *testing.T) {
 	play(t, layout{stripes: 2, rate: 20, proxied: true}, func(s *stage) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), 2*harness.Patience)
 		defer cancel()
-		groups, client, other := s.groups(), s.Client(s.shard), s.keyIn(1, "other")
+		groups, client, other := s.groups(), s.Client(s.shard), s.barePrefixIn(1)
 		for name, cutLasts := range map[string]time.Duration{"brief": 700 * time.Millisecond, "long": time.Hour} {
 			key := s.keyIn(0, name)
 			s.must(s.putWithin(harness.Patience, client, key, "old"))
@@ -66,4 +68,14 @@ func TestARouterThatIsCutFromOneStripeReadsTheOthers(t *testing.T) {
 		}
 		s.heal()
 	})
+}
+
+// barePrefixIn returns one that belongs to a stripe, as a key.
+func (s *stage) barePrefixIn(stripe int) string {
+	for i := 0; ; i++ {
+		prefix := s.keyIn(stripe, fmt.Sprint("other-", i)) + "/"
+		if topology.StripeOf([]byte(prefix), s.stripes) == stripe {
+			return prefix
+		}
+	}
 }

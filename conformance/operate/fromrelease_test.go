@@ -23,8 +23,8 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 	old, this := harness.Release(t, harness.RollingRelease), harness.Binary(t, false)
 	u := startUpgradeOf(t, old, rollingLayout)
 	loads := map[string]*workload.Run{
-		"leases": u.record("leases", workload.Options{Renewals: 100}),
-		"events": u.record("events", workload.Options{Renewals: 300, Stripes: 2}),
+		"leases": u.record("leases", workload.Options{Renewals: 100, Impatient: true}),
+		"events": u.record("events", workload.Options{Renewals: 300, Stripes: 2, Impatient: true}),
 	}
 	roll := func(program string, machines ...string) {
 		u.install(program, machines...)

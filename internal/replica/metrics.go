@@ -59,6 +59,8 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(g proposer.Gauges) float64 { return g.DeliveryRate })
 	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(g proposer.Gauges) float64 { return g.FollowerLimit })
 
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "overtaken_writes_total", Help: "Writes that this leader had sent again, since a read had come first."}, p.overtakenWrites)
+
 	registry.MustRegister(p.sicknessCollector(), p.holdingsCollector())
 
 	histogram := func(name, help string) prometheus.Histogram {
@@ -92,6 +94,13 @@ func (p *process) flowGauges() proposer.Gauges {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.proposer.Gauges()
+}
+
+func (p *process) overtakenWrites() float64 {
+	if c := p.core.Load(); c != nil {
+		return float64(c.proposer.Overtaken())
+	}
+	return 0
 }
 
 func (p *process) electionTimeout() float64 {

@@ -37,6 +37,9 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 	if c.stripe != nil { // one void write would have its whole entry skipped
 		c.proposer.Void(c.stripe.progress().Floor())
 	}
+	if c.stripe != nil && c.self.Shard.Edition.Number > 0 {
+		c.proposer.Mirrors(c.stripe.mirrors(), c.now())
+	}
 	if from.Dozes.Load() {
 		from.queueBeacon(c.beaconLocked(c.now()))
 	}

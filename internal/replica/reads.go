@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/threads"
 )
@@ -51,6 +52,10 @@ type reader struct {
 type question struct {
 	shardapi.ReadRequest
 	ctx context.Context
+
+	// These are set only for a read that settles its own keys alone.
+	passed map[string]bool              // see state.Asker
+	pull   *rounds.Round[shardapi.Code] // a stripe's question to the ordering group
 }
 
 func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
@@ -84,6 +89,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 		case !q.Linearizable:
 			r.start(q, c.readable.Load())
+		case q.ByKey && r.startByKey(q):
 		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
 			r.start(q, true)
 		default:
@@ -111,6 +117,9 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		return q, r.omitter.Offered(payload)
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
+	if kind == shardapi.FrameKeyRead {
+		q.ByKey, q.Body = true, bytes.Clone(q.Body)
+	}
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
 		q.ctx = r.open.begin(q.ID)
 	}
@@ -165,7 +174,7 @@ func (r *reader) answerInTime(q question) {
 
 // inTime waits for the read's MinRevision, and sends the read elsewhere if that does not come soon.
 func (r *reader) inTime(q question) bool {
-	reached := (r.stripe == nil || r.stripe.catchUp(q.ReadRequest)) &&
+	reached := (r.stripe == nil || r.stripe.catchUp(q)) &&
 		(r.awaitRevision(q.MinRevision, catchUpWithin, q.ctx.Done()) || q.Op == shardapi.OpFrontier)
 	if !reached {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
@@ -176,7 +185,7 @@ func (r *reader) inTime(q question) bool {
 func (r *reader) answer(q question) {
 	// A page's size is bounded, and it must not be refused halfway through a list.
 	pricesValues := !r.bulk || r.self.Shard.Class.Policy().RationsWork && !q.Op.AnswersWithPage()
-	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Linearizable: q.Linearizable, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
+	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Linearizable: q.Linearizable, Passed: q.passed, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
 		r.replyLarge(q, reply)
 	})
 }

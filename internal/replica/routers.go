@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 const (
@@ -109,10 +110,14 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		return nil
 	}
 	w.Command.Unaffordable = w.InDoubt && in.lacksSpaceAgain(w)
+	if in.from.conn.Version < version.KeyReads && !w.Permit.IsZero() && in.settlesByKey() {
+		w.Tied = true // its router is being hung up on, and cannot show that no read of its key has overtaken it
+	}
 	if !in.received.Takes(&w) {
 		in.pass()
 	}
 	in.received.Add(&in.from.Router, &w)
+	in.nameKeys(&w.Command)
 	if op := w.Command.Op; in.stripe != nil && (op == shardapi.OpPut || op == shardapi.OpTxn) {
 		in.received.NameLeases(&in.request)
 	} else if op == shardapi.OpReport {
@@ -120,6 +125,13 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.from.Dozes.Store(report.Dozes)
 	}
 	return nil
+}
+
+// nameKeys follows check, which has parsed a Put or a Txn.
+func (in *intake) nameKeys(c *shardapi.Command) {
+	if c.Op == shardapi.OpPut || c.Op == shardapi.OpTxn || c.Op == shardapi.OpDeleteRange && in.request.Parse(c.Op, c.Body) == nil {
+		in.received.NameKeys(&in.request)
+	}
 }
 
 func (in *intake) takeHold(payload []byte) error {
@@ -156,7 +168,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 		op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || op == shardapi.OpRaiseFloor || op == shardapi.OpExclude || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
-	if w.Tied && len(in.self.Shard.Served().Stripes) > 0 { // it has no permit, so no read would settle it
+	if w.Tied && w.Permit.IsZero() && len(in.self.Shard.Served().Stripes) > 0 { // it has no permit, so no read would settle it
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {
@@ -196,6 +208,9 @@ func (c *core) beaconLocked(now time.Duration) shardapi.Beacon {
 	}
 	if c.role.suspended {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false
+	}
+	if beacon.Serving && stats.Version >= version.KeyReads {
+		beacon.Stamp = c.proposer.Stamp(now)
 	}
 	beacon.LinkCritical = c.link.carriesCriticalLeader(beacon.Serving && c.self.Shard.Class.Policy().Protected)
 	return beacon

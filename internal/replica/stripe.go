@@ -51,6 +51,7 @@ type stripe struct {
 	learnedAt    atomic.Int64  // when it last followed an answer of the ordering group
 	lookout      stripeLookout
 	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
+	byKey        *rounds.Asker[shardapi.Code] // as fresh, but settles only the ordering group's own writes
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -68,7 +69,7 @@ func (c *core) newStripe() *stripe {
 		lookout: stripeLookout{ranAt: now, movedAt: now, reachedAt: now},
 		core:    c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		noter: state.LeaseNoter{Stripes: c.self.Shard.Edition.Stripes, MostUnused: state.MostUnusedLeases},
-		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
+		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](), byKey: rounds.NewAsker[shardapi.Code](),
 		order: shardclient.New(shardclient.Options{
 			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Reports: true, RestAfter: orderRestsAfter,
 		}),
@@ -104,8 +105,13 @@ func (s *stripe) run() {
 	for range reportsAtOnce {
 		loops.Go(s.reportLoop)
 	}
-	loops.Go(func() { s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(true) }) })
-	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(false) }) })
+	loops.Go(func() {
+		s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true}) })
+	})
+	loops.Go(func() {
+		s.byKey.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true, ByKey: true}) })
+	})
+	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{}) }) })
 	loops.Go(s.mirrorLoop)
 	loops.Wait()
 }
@@ -284,17 +290,18 @@ func (c *core) awaitSignal(wake <-chan struct{}) bool {
 	}
 }
 
-// pull asks the ordering group for directives. It returns OK if the replica then has all that the shard had when it began.
-func (s *stripe) pull(linearizable bool) shardapi.Code {
+// pull asks the ordering group for directives, with a read of the kind of q. It returns OK if the replica then has all that the shard had when it began.
+func (s *stripe) pull(q shardclient.Read) shardapi.Code {
 	patience := settleWithin
-	if linearizable { // it may have to wait for a far client's write
+	if q.Linearizable { // it may have to wait for a far client's write
 		patience = shardapi.ResendWithin
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	for {
 		before := s.progress()
-		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: shardapi.Report{Edition: before.Edition, Stripe: before.Stripe, Done: before.Done}.Append(nil), Linearizable: linearizable})
+		q.Op, q.Body = shardapi.OpDirectives, shardapi.Report{Edition: before.Edition, Stripe: before.Stripe, Done: before.Done}.Append(nil)
+		reply := s.order.Read(ctx, q)
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK || err != nil {
 			return shardapi.Resend
@@ -315,7 +322,7 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 
 // catchUp readies the state for a read, and reports false if the read must be sent again. A linearizable one has waited for the
 // stripe's own log. It must also see those writes run, and all that the ordering group has decided for the shard.
-func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
+func (s *stripe) catchUp(q question) bool {
 	if q.Op == shardapi.OpKeepUp {
 		return s.hearsFromOrder()
 	}
@@ -330,12 +337,18 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 		return true
 	}
 	held := s.progress().Held.Slots
-	pull := s.fresh.Next()
+	pull := q.pull
+	if pull == nil {
+		pull = s.fresh.Next()
+	}
 	if !s.awaitSignal(pull.Done) || pull.Answer != shardapi.OK {
 		return false
 	}
 	for floorKept, deadline := s.progress().FloorKept, s.now()+settleWithin; ; {
 		p := s.progress()
+		if q.pull != nil { // which may have come before the floor that has skipped one of those writes
+			floorKept = p.FloorKept
+		}
 		if p.Ran.Slots >= held && p.Logged >= floorKept {
 			return true
 		}

@@ -21,6 +21,7 @@ import (
 type get struct {
 	claim  claim
 	call   *rpc.Call
+	limit  int64 // of its Range
 	place  admission.Place
 	header [headerBytes]byte
 	parts  [2][]byte
@@ -31,6 +32,7 @@ var getPool warm.Pool[get]
 // A getWay is how gets reach one Raft group.
 type getWay struct {
 	linearizable, serializable *gets.Batcher
+	byKey                      *gets.Batcher // for linearizable gets that need settle only their own keys
 	group                      bars
 }
 
@@ -42,6 +44,7 @@ type bars interface {
 	CountShedGet(admission.Ticket)
 	Enter(admission.Ticket) admission.Place
 	Window() int
+	SettlesByKey() bool
 }
 
 // serializable is a source whose reads may be stale.
@@ -49,6 +52,14 @@ type serializable struct{ gets.Source }
 
 func (s serializable) Borrow(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	read.Linearizable = false
+	return s.Source.Borrow(ctx, read)
+}
+
+// byKey is a source whose reads settle only their own keys.
+type byKey struct{ gets.Source }
+
+func (s byKey) Borrow(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	read.ByKey = true
 	return s.Source.Borrow(ctx, read)
 }
 
@@ -60,8 +71,9 @@ func (s *shard) newGetWays(source gets.Source, groups []*topology.Shard) (ways [
 	}
 	turns = max(turns/len(groups), min(turns/mostTurnShares, leastBatchedGets))
 	for _, group := range groups {
-		way := getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), s.groups[group.Name]}
+		way := getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), gets.NewBatcher(byKey{source}, turns), s.groups[group.Name]}
 		way.linearizable.KeepWithin(way.group.Window)
+		way.byKey.KeepWithin(way.group.Window)
 		ways = append(ways, way)
 	}
 	return ways
@@ -86,7 +98,7 @@ func (s *shard) getWayOf(key []byte) *getWay {
 }
 
 // startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
-func startGet(call *rpc.Call, c claim) {
+func startGet(call *rpc.Call, c claim, op *etcdwire.Op) {
 	way := c.shard.getWayOf(c.key)
 	batcher, beforeSwap := way.linearizable, c.ticket
 	beforeSwap.Step = admission.Get
@@ -95,9 +107,12 @@ func startGet(call *rpc.Call, c claim) {
 	} else if retryAfter, barred := way.group.Bars(beforeSwap); barred {
 		c.fail(call, outcome{shardapi.Refused, retryAfter})
 		return
+	} else if way.group.SettlesByKey() && op.IsGetOfAnObject() {
+		batcher = way.byKey
 	}
 	g := getPool.Get()
-	if g.claim, g.call = c, call; !c.prompt {
+	g.claim, g.call, g.limit = c, call, op.Limit
+	if !c.prompt {
 		g.place = way.group.Enter(c.ticket)
 	}
 	batcher.Submit(c.ticket, g)
@@ -122,9 +137,9 @@ func (g *get) Warm() {
 func (g *get) Canceled() bool { return g.call.Canceled() }
 
 // Found answers the client.
-func (g *get) Found(revision int64, response []byte) {
+func (g *get) Found(revision int64, response []byte, readAt time.Time) {
 	if g.claim.count(shardapi.OK); !g.claim.prompt {
-		g.call.ProbeForSwap()
+		g.call.ProbeForSwap(readAt)
 	}
 	g.parts = [2][]byte{g.claim.shard.appendHeader(g.header[:0], revision), response}
 	g.call.Reply(g.parts[:]...)
@@ -137,7 +152,7 @@ func (g *get) Failed(code shardapi.Code, retryAfter time.Duration) {
 		g.claim.shard.getWayOf(g.claim.key).group.CountShedGet(g.claim.ticket)
 	}
 	if large := code == shardapi.ResponseTooLarge; large || code == shardapi.Underpriced || code == shardapi.Restriped {
-		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Serializable: g.claim.prompt}, large: large}).serveOnePage(g.call)
+		(&query{claim: g.claim, op: etcdwire.Op{Key: g.claim.key, Limit: g.limit, Serializable: g.claim.prompt}, large: large}).serveOnePage(g.call)
 	} else {
 		g.claim.fail(g.call, outcome{code, retryAfter})
 	}

@@ -94,7 +94,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 	if op := &request.Ops[0]; op.IsPlainGet() && !p.cluster.IsHealthKey(op.Key) {
 		c, err := p.admitToOneShard(call, "read", request.Spans(), d)
 		if c.prompt = op.Serializable; err == nil {
-			startGet(call, c)
+			startGet(call, c, op)
 		}
 		return err
 	}
@@ -124,12 +124,16 @@ func (p *port) isPrompt(op *etcdwire.Op) bool {
 
 func (q *query) serveOnePage(call *rpc.Call) {
 	read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
+	read.ByKey = !q.prompt && q.op.IsGetOfAnObject()
 	if q.large && q.shard.ration == nil {
 		read.Bulk = true // as shard.read would find, a round trip later
 	}
 	q.serveWhole(call, !q.small(), func(ctx context.Context, room *room) (response, error) {
 		p := q.shard.readPage(ctx, q.ticket, read)
 		room.keep(p.buffer)
+		if read.ByKey && read.Linearizable {
+			call.ProbeForSwap(time.Now())
+		}
 		return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
 	})
 }

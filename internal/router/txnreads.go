@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -67,8 +68,12 @@ func (w *write) readThen(op shardapi.Op, body []byte, then func(shardapi.Reply))
 		}
 		ctx, cancel := context.WithDeadline(w.call.Context(), c.limit())
 		defer cancel()
-		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
+		byKey := op == shardapi.OpReadTxn // which names all that the Txn shows. The replica settles more unless those are single keys
+		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true, ByKey: byKey})
 		defer buffer.Recycle()
+		if byKey {
+			w.call.ProbeForSwap(time.Now())
+		}
 		if turn.Leave(); reply.Code == shardapi.OK {
 			then(reply)
 		} else {

@@ -47,16 +47,17 @@ type sighting struct {
 
 type checker struct {
 	*History
-	log     []Event            // the changes that the first whole watch delivered
-	byKey   map[string][]Event // the same, for each key
-	byID    map[int64]Event    // the same, for each write
-	reads   map[string][]Op    // each key's answered, linearizable gets, and the lists that have it as their prefix
-	oldest  []Op               // of those, in the order of sending
-	keys    []string           // of byKey, in order
-	seen    []sighting
-	leased  map[string]bool
-	counts  map[Promise]int
-	results []Violation
+	log         []Event            // the changes that the first whole watch delivered
+	byKey       map[string][]Event // the same, for each key
+	byID        map[int64]Event    // the same, for each write
+	reads       map[string][]Op    // each key's answered, linearizable gets, and the lists that have it as their prefix
+	oldestGets  map[string][]Op    // of those, by key, in the order of sending
+	oldestLists []Op               // likewise
+	keys        []string           // of byKey, in order
+	seen        []sighting
+	leased      map[string]bool
+	counts      map[Promise]int
+	results     []Violation
 }
 
 // Check returns the promises that the history breaks, with a few examples of each.
@@ -140,24 +141,45 @@ func (c *checker) under(prefix string) []string {
 	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
 }
 
-// findOldestReads keeps each linearizable read whose revision is below those of all that were sent later.
 func (c *checker) findOldestReads() {
-	reads := slices.Concat(slices.Collect(maps.Values(c.reads))...)
-	slices.SortFunc(reads, func(a, b Op) int { return cmp.Compare(b.Sent, a.Sent) })
-	for _, read := range reads {
-		if n := len(c.oldest); n == 0 || read.Revision < c.oldest[n-1].Revision {
-			read.Saw = nil
-			c.oldest = append(c.oldest, read)
-		}
+	var lists []Op
+	c.oldestGets = map[string][]Op{}
+	for key, reads := range c.reads {
+		c.oldestGets[key] = oldestOf(slices.Clone(reads))
+		lists = append(lists, slices.DeleteFunc(slices.Clone(reads), func(op Op) bool { return op.Kind != List })...)
 	}
-	slices.Reverse(c.oldest)
+	c.oldestLists = oldestOf(lists)
 }
 
-// checkSettled holds a write in doubt to every later linearizable read, whatever its key.
+// oldestOf keeps each linearizable read whose revision is below those of all that were sent later.
+func oldestOf(reads []Op) (oldest []Op) {
+	slices.SortFunc(reads, func(a, b Op) int { return cmp.Compare(b.Sent, a.Sent) })
+	for _, read := range reads {
+		if n := len(oldest); n == 0 || read.Revision < oldest[n-1].Revision {
+			read.Saw = nil
+			oldest = append(oldest, read)
+		}
+	}
+	slices.Reverse(oldest)
+	return oldest
+}
+
+// checkSettled holds a write in doubt to every later linearizable get of one of its keys, and to every later list, whatever its prefix.
 func (c *checker) checkSettled(op Op, e Event) {
-	i := sort.Search(len(c.oldest), func(i int) bool { return c.oldest[i].Sent > op.Returned })
-	if i < len(c.oldest) && c.oldest[i].Revision < e.Revision {
-		c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, c.oldest[i], e)
+	keys := []string{op.Key, e.Key}
+	if op.Kind == Clear {
+		keys = c.under(op.Key)
+	}
+	settlers := [][]Op{c.oldestLists}
+	for _, key := range keys {
+		settlers = append(settlers, c.oldestGets[key])
+	}
+	for _, oldest := range settlers {
+		i := sort.Search(len(oldest), func(i int) bool { return oldest[i].Sent > op.Returned })
+		if i < len(oldest) && oldest[i].Revision < e.Revision {
+			c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, oldest[i], e)
+			return
+		}
 	}
 }
 

@@ -70,6 +70,10 @@ func TestSoundHistoriesPass(t *testing.T) {
 			h.Ops[timedOut].Returned = 1100 * ms
 			applyLast("b", 5)(h)
 		},
+		"a write appears after a get of another key": func(h *History) {
+			h.Ops[timedOut].Returned = 100 * ms
+			applyLast("b", 5)(h)
+		},
 		"a serializable read is stale": func(h *History) {
 			h.Ops[get].Stale, h.Ops[get].Revision, h.Ops[get].Saw = true, 11, h.Ops[swap].Saw
 		},
@@ -103,8 +107,8 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		{"a write to the wrong key", Once, applyLast("c", 5)},
 		{"a refused write appears", NotApplied, applyLast("b", 4)},
 		{"a settled write appears", Settled, applyLast("b", 5)},
-		{"a write appears after a read of another key", Settled, func(h *History) {
-			h.Ops[timedOut].Returned = 100 * ms
+		{"a write appears after a list", Settled, func(h *History) {
+			h.Ops[timedOut].Returned = 75 * ms
 			applyLast("b", 5)(h)
 		}},
 		{"a lost write appears after a read", Settled, func(h *History) {

@@ -7,7 +7,8 @@ import "time"
 // the same limits. And a batch waits a little for the round that is coming. A busy shard then has one round for each entry.
 type readGatherer struct {
 	gatherer
-	next, open int // the calls whose round has not begun, and all that are unanswered
+	next, open int           // the calls whose round has not begun, and all that are unanswered
+	roundAt    time.Duration // when the last began
 }
 
 // countReads counts so many calls as under way, until the function that it returns calls done.
@@ -22,9 +23,9 @@ func (p *Proposer) countReads(calls int, done func(ok bool)) func(ok bool) {
 }
 
 // restart begins the next round's wait.
-func (g *readGatherer) restart() {
+func (g *readGatherer) restart(now time.Duration) {
 	g.tookBatch()
-	g.next = 0
+	g.next, g.roundAt = 0, now
 }
 
 // gatheringReads returns how long the reads that are next should wait for more. A lone reader never does.
@@ -33,12 +34,12 @@ func (p *Proposer) gatheringReads(now time.Duration) time.Duration {
 	if g.next == 0 || g.open == 1 || queued+writesIn(p.proposed) == 0 || queued+g.next >= min(g.expected, 2*p.policy.GatherWrites) {
 		return 0
 	}
-	return max(time.Duration(p.recalls.issued)+p.policy.GatherFor-now, 0)
+	return max(g.roundAt+p.policy.GatherFor-now, 0)
 }
 
 // awaitingRound returns how long a batch that no read waits for should wait for those that are coming.
 func (p *Proposer) awaitingRound(now time.Duration) time.Duration {
-	if k := &p.recalls; len(k.next)+len(k.inRound) == 0 || !p.policy.Floods {
+	if k := &p.recalls; len(k.next)+len(k.inRound)+len(p.keyReads.gathered) == 0 || !p.policy.Floods {
 		return 0
 	}
 	return max(p.proposedAt+p.policy.GatherFor*3/2-now, 0)

@@ -55,6 +55,9 @@ type Proposer struct {
 	readGatherer readGatherer
 	creditor     creditor
 	recalls      recalls
+	keyReads     keyReads
+	overtaken    atomic.Int64
+	opened       bool            // see Mirrors
 	permits      *permits        // nil unless it orders a striped shard
 	floor        shardapi.Permit // no write with an earlier permit enters the queue
 
@@ -91,7 +94,8 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
 	}
 	p.recalls.end()
-	p.readGatherer.restart()
+	p.keyReads.end()
+	p.readGatherer.restart(now)
 	p.term, p.serving, p.busyAt, p.loadedAt = term, serving, now, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = p.newCreditor()
@@ -114,8 +118,12 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	if !from.Dozes.Load() {
 		p.busyAt = now
 	}
+	came := received.Len()
 	p.dropVoid(received)
-	if p.recalls.admit(from, received, now); received.Len() == 0 {
+	p.recalls.admit(from, received, now)
+	p.dropOvertakenByKey(received, now)
+	p.overtaken.Add(int64(came - received.Len()))
+	if received.Len() == 0 {
 		return
 	}
 	p.creditor.received(from, received, now)
@@ -123,6 +131,9 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	p.lastBatch(now).absorb(received)
 	p.countCalls()
 }
+
+// Overtaken returns how many writes it has sent back to their routers because a read had come first. It is safe for concurrent use.
+func (p *Proposer) Overtaken() int64 { return p.overtaken.Load() }
 
 // lastBatch returns the batch at the end of the queue, which has room.
 func (p *Proposer) lastBatch(now time.Duration) *Batch {
@@ -165,7 +176,7 @@ type Pressure struct {
 // Due begins a round of reads if that has gathered, and reports whether Take may be called.
 // If a batch or a round is only waiting to gather more, wait says for how long.
 func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
-	if len(p.recalls.next) > 0 {
+	if len(p.recalls.next)+len(p.keyReads.gathered)+len(p.keyReads.waiting) > 0 {
 		p.Tick(n, now)
 	}
 	due, wait = p.entryDue(n, state, now)

@@ -65,7 +65,7 @@ func (p *Proposer) readAfterRecall(n *consensus.Node, calls int, now time.Durati
 // passUnrecalled stamps a read that has no write to wait for under this rule, and reports whether there is none.
 func (p *Proposer) passUnrecalled(now time.Duration) bool {
 	k := &p.recalls
-	if p.dropIdle(now); len(k.writing)+len(k.inRound)+len(k.earlier) > 0 || slices.ContainsFunc(p.queue, (*Batch).hasTied) {
+	if p.dropIdle(now); len(k.writing)+len(k.inRound)+len(k.earlier) > 0 || slices.ContainsFunc(p.queue, (*Batch).hasRecalled) {
 		return false
 	}
 	k.passed = k.issue(now)
@@ -103,6 +103,7 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 	if p.permits != nil {
 		p.tickPermits(n, now)
 	}
+	p.tickKeyReads(n, now)
 	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; p.beginRound(now) {
 		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
 		for ; len(k.earlier) > 0 && !k.awaits(func(r *Router) bool { return r.released < k.earlier[0].stamp }); k.earlier = slices.Delete(k.earlier, 0, 1) {
@@ -151,7 +152,7 @@ func (p *Proposer) beginRound(now time.Duration) {
 	if k.inRound, k.next = k.next, nil; len(k.inRound) == 0 {
 		return
 	}
-	p.readGatherer.restart()
+	p.readGatherer.restart(now)
 	k.recalled = k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {
@@ -175,14 +176,14 @@ func (k *recalls) enlist(r *Router, now time.Duration) {
 
 // admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
 func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
-	if !received.hasTied() {
+	if !received.hasRecalled() {
 		return
 	}
 	k.enlist(from, now)
-	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
+	overtaken := func(w pendingWrite) bool { return w.recalled() && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
-		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.passed}.Append(nil)})
 	}
 	taken := len(received.commands)
 	if from.resends = max(from.resends-taken, size-taken); taken < size {

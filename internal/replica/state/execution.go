@@ -35,10 +35,11 @@ type execution struct {
 	mostWork     int64 // past which a read gives up, or 0
 	pricesValues bool
 	linearizable bool
-	expected     int64         // the size of the reply, if tooLarge has measured it
-	gaveUp       shardapi.Code // why a read has ended early, or OK
-	goesOn       func() bool   // see Asker
-	repeats      bool          // it is a read that may go over the same keys again and again
+	expected     int64           // the size of the reply, if tooLarge has measured it
+	gaveUp       shardapi.Code   // why a read has ended early, or OK
+	passed       map[string]bool // see Asker
+	goesOn       func() bool     // see Asker
+	repeats      bool            // it is a read that may go over the same keys again and again
 
 	pinned bool // by a read that has paused
 }

@@ -26,7 +26,7 @@ func (x *execution) readGets(body []byte) shardapi.Code {
 
 func (x *execution) answerGet(key []byte, v *mvcc.Version) {
 	switch {
-	case x.store.moves.guard.refusesSpan(etcdwire.Span{Key: key}), v != nil && x.store.leases.inDoubt(v.Lease()):
+	case x.passed[string(key)], x.store.moves.guard.refusesSpan(etcdwire.Span{Key: key}), v != nil && x.store.leases.inDoubt(v.Lease()):
 		x.out = etcdwire.AppendPassed(x.out)
 	case v == nil:
 		x.out = etcdwire.AppendAbsent(x.out)

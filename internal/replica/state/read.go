@@ -37,6 +37,8 @@ type Asker struct {
 	PricesValues bool
 	// A Linearizable read may not name a key whose lease is in doubt.
 	Linearizable bool
+	// Passed are the keys of a batch of gets that must each be read again by itself.
+	Passed map[string]bool
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
 	// Brief asks for changes in the form of package brief.
@@ -62,6 +64,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	x.mostWork, x.askerHolds, x.askerIsBrief, x.omit = asker.MostWork, asker.Dictionaries, asker.Brief, asker.Omit
 	x.askerTakesEdits, x.linearizable = asker.Edits, asker.Linearizable && op != shardapi.OpMoveRange
 	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
+	x.passed = asker.Passed
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)

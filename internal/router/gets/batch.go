@@ -73,6 +73,7 @@ func (b *batch) serve() {
 	defer cancel()
 	reply, buffer := b.source.Borrow(ctx, shardclient.Read{Op: shardapi.OpGets, Body: b.keys, Linearizable: true, PackedWith: &b.dictionaries})
 	defer buffer.Recycle()
+	readAt := time.Now()
 	answers, keys := codec.NewReader(reply.Body), codec.NewReader(b.keys) // which lie together, as the gets' own do not
 	defer b.replies.Send()
 	b.warm()
@@ -83,7 +84,7 @@ func (b *batch) serve() {
 			b.response, code = etcdwire.AppendGetResponse(b.response[:0], &answers, keys.Bytes(), b.dictionaries)
 		}
 		if code == shardapi.OK {
-			get.Found(reply.Revision, b.response)
+			get.Found(reply.Revision, b.response, readAt)
 		} else {
 			get.Failed(code, reply.RetryAfter)
 		}

@@ -36,8 +36,8 @@ type Get interface {
 	Tie() presence.Tie
 	Canceled() bool
 	Leaves(at time.Time)
-	// Found takes a RangeResponse without its header, which is valid during the call only.
-	Found(revision int64, response []byte)
+	// Found takes a RangeResponse without its header, which is valid during the call only. The answer had come by readAt.
+	Found(revision int64, response []byte, readAt time.Time)
 	// Failed takes Underpriced or ResponseTooLarge for a get that needs a read of its own.
 	Failed(code shardapi.Code, retryAfter time.Duration)
 }

@@ -60,7 +60,7 @@ func (c *call) Canceled() bool                             { return c.key == "ca
 func (c *call) Leaves(time.Time)                           {}
 func (c *call) Failed(code shardapi.Code, _ time.Duration) { c.outcome <- code }
 
-func (c *call) Found(revision int64, response []byte) {
+func (c *call) Found(revision int64, response []byte, _ time.Time) {
 	kvs, _ := etcdwire.ParseKeyValues(response)
 	c.revision, c.value = revision, string(kvs[0].Value)
 	c.outcome <- shardapi.OK

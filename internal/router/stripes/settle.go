@@ -91,12 +91,17 @@ func (c *Client) speaksFor(f *shardapi.Frontier, number int) bool {
 	return v.Leader != 0 && v.Term == f.Terms[number]
 }
 
+func (c *Client) settlesByKey(number int) bool {
+	stripe, ok := c.stripes[number].(*shardclient.Client)
+	return ok && stripe.SettlesByKey()
+}
+
 // readOne answers a read that needs the keys of one stripe.
 func (c *Client) readOne(ctx context.Context, number int, code shardapi.Code, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if code != shardapi.OK {
 		return shardapi.Reply{Code: code}, nil
 	}
-	if !q.Linearizable || !readsOnlyPresentKeys(q) {
+	if !q.Linearizable || q.ByKey && c.settlesByKey(number) || !readsOnlyPresentKeys(q) {
 		return c.stripes[number].Borrow(ctx, q)
 	}
 	return c.NextRound().read(ctx, number, q)

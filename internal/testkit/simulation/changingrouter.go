@@ -126,9 +126,12 @@ func (c *changingRouter) read(key string) {
 			c.onceRecorded(from.stripeOf(key), reply.Revision, func() { check(reply) })
 		}
 	}
-	if len(from.stripes) > 0 {
+	switch {
+	case c.chance(0.5):
+		from.getByKey(key, done)
+	case len(from.stripes) > 0:
 		from.get(key, done)
-	} else {
+	default:
 		c.askAll(request{Command: shardapi.Command{Op: shardapi.OpRange, Body: etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key)})}, reply: done})
 	}
 }

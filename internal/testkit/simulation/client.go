@@ -67,9 +67,15 @@ func (c *client) work() {
 
 // read asks every replica, since one that wrongly believes it leads would answer too.
 func (c *client) read(key string) {
+	if c.chance(0.7) {
+		r := c.router.getByKey(key, c.history.beginRead(key))
+		c.askAll(r)
+		c.readVouched(r)
+		return
+	}
 	body, err := proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte(key)})
 	must(err)
-	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginRead(key)}
+	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginWideRead(key)}
 	c.askAll(r)
 	c.readVouched(r)
 }
@@ -84,10 +90,22 @@ func (c *client) readVouched(r request) {
 	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Roster: status.Roster, Voters: len(status.Voters)}
 	var answer *shardapi.Reply
 	vouches := 0
+	answerIfVouched := func() {
+		if answer != nil && vouches >= reign.VouchesNeeded() {
+			r.answer(*answer)
+		}
+	}
 	for _, m := range c.machines {
 		c.network.send(clientSide, m.id, func() {
 			m.receive(func(p *process) {
 				switch {
+				case p.member == reign.Leader && r.byKey != nil && p.inEpoch() && p.settlesByKey():
+					vouched := request{Command: r.Command, byKey: &keyRead{keys: r.byKey.keys, reign: reign}, reply: func(reply shardapi.Reply) {
+						answer = &reply
+						answerIfVouched()
+					}}
+					p.readKeys(vouched)
+					return
 				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign, p.monotonic()):
 					return
 				case p.member == reign.Leader:
@@ -95,9 +113,7 @@ func (c *client) readVouched(r request) {
 				default:
 					vouches++
 				}
-				if answer != nil && vouches >= reign.VouchesNeeded() {
-					r.answer(*answer)
-				}
+				answerIfVouched()
 			})
 		})
 	}

@@ -29,6 +29,7 @@ func openGaps(w *world) (away []*machine) {
 	}
 	w.runFor(3 * time.Second)
 	missed := w.history.lastIndex
+	w.keepsLogFrom = missed // a leap needs the last few entries, and the product keeps 10 s of them unless its disk is crowded
 	w.runFor(time.Second)
 	w.fillsTake = time.Hour
 	for _, m := range w.machines {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"hash/crc32"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -218,9 +219,22 @@ func (h *history) beginPut(key, value string) func(shardapi.Reply) {
 }
 
 // beginRead returns the check of a linearizable read's answer. It must show all that any
-// replica had applied when it began, since a watcher may have seen that.
+// replica had applied when it began, since a watcher may have seen that. It settles the puts of its own key.
 func (h *history) beginRead(key string) func(shardapi.Reply) {
-	floor, doubted := h.revision, h.doubted[key]
+	return h.beginSettling(key, h.doubted[key])
+}
+
+// beginWideRead is beginRead for one that settles the puts of every key, as a list does.
+func (h *history) beginWideRead(key string) func(shardapi.Reply) {
+	var doubted []string
+	for _, other := range slices.Sorted(maps.Keys(h.doubted)) {
+		doubted = append(doubted, h.doubted[other]...)
+	}
+	return h.beginSettling(key, doubted)
+}
+
+func (h *history) beginSettling(key string, doubted []string) func(shardapi.Reply) {
+	floor := h.revision
 	return func(r shardapi.Reply) {
 		if r.Code == shardapi.Resend {
 			return

@@ -105,6 +105,7 @@ func (r *router) hear(c *connection, frames []frame) {
 			c.clock.Hear(c.beacon.Clock, r.now)
 			r.epoch = max(r.epoch, c.beacon.History)
 			r.follow()
+			r.writer.HearStamp(c.up, c.beacon.Term, c.beacon.Stamp, r.now)
 		case shardapi.FrameGrant:
 			r.writer.Granted(c.up, parsed(shardapi.ParseGrant(f.payload)))
 		case shardapi.FrameRecall:
@@ -115,6 +116,9 @@ func (r *router) hear(c *connection, frames []frame) {
 			answer := parsed(shardapi.ParseWriteAnswer(f.payload))
 			if answer.Reply.Code == shardapi.NoSession {
 				violated("acknowledged write lost: a router's session is gone")
+			}
+			if o, _ := shardapi.ParseOvertaking(answer.Reply.Body); answer.Reply.Code == shardapi.Overtaken && o.ByKey {
+				r.note("write overtaken by key")
 			}
 			r.writer.Answered(c.up, answer, r.now)
 		}
@@ -132,7 +136,7 @@ func (r *router) follow() {
 	var leader session.Leader
 	for _, c := range r.connections {
 		if c != nil && c.beacon.Serving && c.beacon.History == r.epoch && c.beacon.Term > leader.Term && r.now-c.heardAt <= silentAfter {
-			leader = session.Leader{Conn: c.up, Term: c.beacon.Term, Clock: &c.clock, Stalled: r.shard != nil && r.shard.cutOff == r.world && r.now > r.shard.stalledAt}
+			leader = session.Leader{Conn: c.up, Term: c.beacon.Term, Clock: &c.clock, MarksKeys: true, Stalled: r.shard != nil && r.shard.cutOff == r.world && r.now > r.shard.stalledAt}
 		}
 	}
 	r.writer.Follow(leader, r.now, leaderGrace)
@@ -140,9 +144,14 @@ func (r *router) follow() {
 
 // submit calls done once: with the write's outcome, or with Unknown if the caller gives up first, as it may by calling cancel.
 func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done func(shardapi.Reply)) (cancel func() (wasWaiting bool)) {
+	return r.submitFor(op, body, timeout, &caller{done: done})
+}
+
+func (r *router) submitFor(op shardapi.Op, body []byte, timeout time.Duration, c *caller) (cancel func() (wasWaiting bool)) {
 	// Some writes are dear enough to use up a router's credit, so that others wait in its queue.
 	cost := cmp.Or(pick(r.world, 0, 0, 0, 100<<10), admission.Cost(len(body)))
-	c, deadline := &caller{line: r.line, done: done}, time.Time{}.Add(r.now+timeout)
+	deadline := time.Time{}.Add(r.now + timeout)
+	c.line = r.line
 	r.line.send(func() {
 		r.writer.Submit(&session.Write{Op: op, Body: body, Deadline: deadline, Ticket: admission.Ticket{Level: admission.Normal, Cost: cost}, Caller: c}, nil, r.now)
 		r.writer.Pump(r.now)
@@ -167,8 +176,9 @@ func (r *router) finish() {
 type caller struct {
 	line     *line
 	done     func(shardapi.Reply)
-	returned bool // at its own end of the line
-	canceled bool // at the router's
+	late     func(shardapi.Reply) // if it is set, it gets the outcome that comes after the caller has given up
+	returned bool                 // at its own end of the line
+	canceled bool                 // at the router's
 }
 
 func (c *caller) Tie() (tie presence.Tie) {
@@ -184,6 +194,8 @@ func (c *caller) Done(reply shardapi.Reply) {
 	if !c.returned {
 		c.returned = true
 		c.done(reply)
+	} else if c.late != nil {
+		c.late(reply)
 	}
 }
 

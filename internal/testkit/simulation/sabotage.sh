@@ -23,7 +23,14 @@ without "the read barrier" internal/replica/consensus/reads.go 's/ Read(done fun
 without "the duplicate check" internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "an attempt's time limit" internal/replica/proposer/batch.go 's/now > w\.appendBy ||//'
 without "the check that no read has overtaken a write" internal/replica/proposer/recall.go 's/w\.stamp < k\.passed/false/'
-without "the probe after a recall" internal/wire/session/life.go 's/ && w\.covers(seen\.Asked, w\.mark)//'
+without "the mark of a key that is read" internal/replica/proposer/keyreads.go 's/k\.marks\.mark(hashOf(key), stamp\.Stamp)/k.marks.mark(hashOf(key)+1, stamp.Stamp)/'
+without "the marks' check of a write with ranges" internal/replica/proposer/readmarks.go 's/return len(s\.ranges) > 0/return false/'
+without "the stamp for marks that are forgotten" internal/replica/proposer/readmarks.go 's/generationKeys = .*/generationKeys = time.Millisecond, 1/' 's/m\.forgotten = max(.*//'
+without "the marks of the generation before" internal/replica/proposer/readmarks.go 's/generationKeys = .*/generationKeys = time.Second, 1/' 's/ || since < m\.old\.latest .* {/ {/'
+without "a get's wait for the queue" internal/replica/proposer/keyreads.go 's/p\.readAfterQueue(n, done)/n.Read(done)/'
+without "the probe after a stamp" internal/wire/session/stamps.go 's/ms\[i\]\.heardAt > t/false/'
+without "the probe after a reservation" internal/wire/session/stamps.go 's/ && w\.covers(asked, p\.reservation\.mark)//'
+without "the probe after a recall" internal/wire/session/stamps.go 's/w\.covers(asked, w\.mark) && //'
 without "the doubt after an attempt" internal/wire/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 
 without "the quorum round of a read" internal/replica/consensus/reads.go 's/r\.raft\.ReadIndex(r\.question())/r.readRoundConfirmed()/'
@@ -67,4 +74,7 @@ without "a router's account of canceled writes" internal/wire/session/openwrites
 without "a client's count of canceled calls" internal/wire/session/openwrites.go 's/ && givenUp == o\.givenUp//'
 without "the stripes' memory of floors" internal/replica/state/rejoin.go 's/ Floors: p\.floors,//'
 without "the wait until a stripe has logged the floor" internal/replica/state/order.go 's/floorLogged := .*/floorLogged := true/'
+without "the stamp on a write to a stripe" internal/wire/session/writer.go 's/ || w\.marksKeys//'
+without "the ordering group's mark for a get" internal/replica/proposer/keyreads.go 's/k\.marks\.markAll(stamp\.Stamp)//'
+without "the wait for a reservation of ranges" internal/replica/proposer/reservations.go 's/if shardapi\.RangesHold(.* {/if i < 0 {/'
 exit $missed

@@ -21,6 +21,7 @@ const beaconEvery = 250 * time.Millisecond
 type request struct {
 	shardapi.Command
 	reply func(shardapi.Reply)
+	byKey *keyRead // nil for a read that settles all
 }
 
 func (r request) answer(reply shardapi.Reply) {
@@ -66,6 +67,9 @@ func (p *process) announce() {
 	for _, c := range p.routers {
 		if changed || c.beaconAt == 0 || p.now-c.beaconAt >= beaconEvery {
 			c.beaconAt = p.now
+			if role.Serving && p.settlesByKey() {
+				role.HasEpoch, role.Stamp = true, p.proposer.Stamp(p.monotonic())
+			}
 			c.down.Queue(shardapi.FrameBeacon, role.Append)
 			c.down.Flush()
 		}
@@ -82,6 +86,9 @@ func (p *process) takeWrites(c *connection) {
 	var received proposer.Batch
 	pass := func() {
 		if received.Len() > 0 {
+			if p.store.Progress() != nil && p.store.Progress().Edition.Number > 0 {
+				p.proposer.Mirrors(p.mirrors(), p.monotonic())
+			}
 			p.proposer.Enqueue(&c.Router, &received, p.monotonic())
 		}
 	}
@@ -107,6 +114,7 @@ func (p *process) takeWrites(c *connection) {
 		received.Add(&c.Router, &w)
 		if r := new(etcdwire.Request); w.Command.Op == shardapi.OpPut && r.ParseCommand(&w.Command) == nil {
 			received.NameLeases(r)
+			nameKeys(&received, r)
 		}
 	}
 	c.unread = nil
@@ -120,6 +128,10 @@ func (p *process) serve(r request) {
 		received.Add(from, &shardapi.WriteRequest{Term: p.node.Term(), AppendBy: math.MaxInt64, Command: r.Command})
 		p.proposer.Enqueue(from, &received, p.monotonic())
 		p.proposer.Forget(from)
+		return
+	}
+	if r.byKey != nil && p.settlesByKey() {
+		p.readKeys(r)
 		return
 	}
 	p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), func(ok bool) {

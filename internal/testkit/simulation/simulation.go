@@ -62,6 +62,7 @@ type world struct {
 	bestPlaced, inTheWay uint64        // replicas, or 0
 	calm                 bool          // faults have ended
 	fillsTake            time.Duration // at most; see fillDelay
+	keepsLogFrom         uint64        // no entry from here on is truncated; or 0
 	dozes                bool          // as a stripe does
 	inflightBytes        uint64        // or 0 for the usual
 	clockSkip            time.Duration // that has passed for seals alone

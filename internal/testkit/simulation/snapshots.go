@@ -44,7 +44,11 @@ func (p *process) planSave(snapshot *state.Snapshot, meta *raftpb.SnapshotMetada
 			return
 		}
 		err = p.log.SaveSnapshot(meta, writerOf(snapshot))
-		if err = errors.Join(err, p.log.Truncate(pick(p.world, meta.GetIndex()+1, p.node.NeededFrom()))); err != nil {
+		keepFrom := pick(p.world, meta.GetIndex()+1, p.node.NeededFrom())
+		if p.keepsLogFrom != 0 {
+			keepFrom = min(keepFrom, p.keepsLogFrom)
+		}
+		if err = errors.Join(err, p.log.Truncate(keepFrom)); err != nil {
 			p.explain(err)
 		}
 	})

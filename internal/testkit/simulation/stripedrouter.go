@@ -47,10 +47,14 @@ func (r *stripedRouter) work() {
 	switch n, c := w.rand.IntN(40), r.clients[w]; {
 	case n < 15:
 		r.put(key, 0)
+	case n == 15 && w.chance(0.5):
+		r.deleteAndGiveUp(key)
 	case n < 21:
 		r.putAndGiveUp(key)
-	case n < 35:
+	case n < 25:
 		r.read(key)
+	case n < 35:
+		r.readByKey(key)
 	case c.calls >= mostCalls:
 	case n == 35:
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(r.through)}, func(shardapi.Reply) {})
@@ -101,13 +105,18 @@ func (r *stripedRouter) put(key string, lease int64) (cancel func() bool) {
 	return cancel
 }
 
-// putAndGiveUp cancels a put while it may be anywhere on its way, and at once has any router read any key.
+// putAndGiveUp cancels a put while it may be anywhere on its way, and at once has any router get its key, or make a read that settles all.
 func (r *stripedRouter) putAndGiveUp(key string) {
 	w, cancel := r.order, r.put(key, 0)
 	w.after(w.upTo(100*time.Millisecond), func() {
-		if cancel() {
-			w.note("write canceled")
-			pick(w, r.routers...).read(fmt.Sprint("key-", w.rand.IntN(2*sharedKeys)))
+		if !cancel() {
+			return
+		}
+		w.note("write canceled")
+		if reader := pick(w, r.routers...); w.chance(0.5) {
+			reader.readByKey(key)
+		} else {
+			reader.read(fmt.Sprint("key-", w.rand.IntN(2*sharedKeys)))
 		}
 	})
 }
@@ -115,6 +124,14 @@ func (r *stripedRouter) putAndGiveUp(key string) {
 func (r *stripedRouter) read(key string) {
 	check, doubted := r.order.history.beginRead(key), r.doubted
 	r.get(key, func(reply shardapi.Reply) {
+		r.settle(doubted, reply.Revision)
+		r.onceRecorded(r.stripeOf(key), reply.Revision, func() { check(reply) })
+	})
+}
+
+func (r *stripedRouter) readByKey(key string) {
+	check, doubted := r.order.history.beginRead(key), r.order.history.doubted[key]
+	r.getByKey(key, func(reply shardapi.Reply) {
 		r.settle(doubted, reply.Revision)
 		r.onceRecorded(r.stripeOf(key), reply.Revision, func() { check(reply) })
 	})

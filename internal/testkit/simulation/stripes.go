@@ -148,6 +148,10 @@ func (s *stripedShard) onceRecorded(stripe *world, revision int64, check func())
 
 // askOrder puts a stripe's report or question to every replica of the ordering group, and learns from each answer.
 func (p *process) askOrder(op shardapi.Op, report shardapi.Report, then func(shardapi.Directives)) {
+	p.askOrderBy(nil, op, report, then)
+}
+
+func (p *process) askOrderBy(byKey *keyRead, op shardapi.Op, report shardapi.Report, then func(shardapi.Directives)) {
 	order := p.shard.order
 	if p.shard.cutOff == p.world {
 		return
@@ -155,7 +159,7 @@ func (p *process) askOrder(op shardapi.Op, report shardapi.Report, then func(sha
 	if len(report.Wanted) > 0 {
 		p.note("lease wanted again")
 	}
-	order.askAll(request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
+	order.askAll(request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, byKey: byKey, reply: func(reply shardapi.Reply) {
 		if reply.Code == shardapi.ClaimWanted && report.Claim == nil {
 			p.later(0, p.claim)
 		}

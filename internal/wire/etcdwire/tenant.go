@@ -25,6 +25,11 @@ func Namespace(key []byte) []byte {
 	return namespace
 }
 
+// isGroup reports whether a key's first segment is an API group, or "services", which comes before the resource.
+func isGroup(segment []byte) bool {
+	return bytes.IndexByte(segment, '.') >= 0 || string(segment) == "services"
+}
+
 func splitTenant(key []byte) (tenant, namespace []byte) {
 	end, slash := 0, 0
 	if len(key) > len(root) && key[len(root)] == '/' && bytes.HasPrefix(key, root) {
@@ -36,8 +41,7 @@ func splitTenant(key []byte) (tenant, namespace []byte) {
 		if n < 0 {
 			return key[:end], nil
 		}
-		// An API group, or "services", comes before the resource and adds a segment.
-		if segment = key[end : end+n]; slash == 2 && (bytes.IndexByte(segment, '.') >= 0 || string(segment) == "services") {
+		if segment = key[end : end+n]; slash == 2 && isGroup(segment) {
 			slashes++
 		}
 		end += n + 1

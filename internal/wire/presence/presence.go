@@ -37,6 +37,9 @@ type Tie struct {
 	Line Line
 	// EarliestDeadline is the soonest that the client's own deadline can be, if it has one.
 	EarliestDeadline time.Time
+	// ProbeAfter is when the client last had a read answered without a probe ahead of the answer. The write may be of that key,
+	// and would then be overtaken, so it waits for a later probe.
+	ProbeAfter time.Time
 	// Counted says that the write is canceled only at its deadline, or in a way that Sighting.GivenUp counts.
 	Counted bool
 }

@@ -23,15 +23,17 @@ import (
 //
 // A connection is pinged only when a handler asks or while it is polled, so one that is idle costs nothing.
 type pings struct {
-	last    atomic.Pointer[presence.Sighting]
-	swapped atomic.Bool // a swap has come since a get was last answered
-	pinging atomic.Bool // changed under the transport's lock, which guards the rest
+	last       atomic.Pointer[presence.Sighting]
+	probesLeft atomic.Int32 // see probesForSwap
+	readAt     atomic.Int64 // in the last call of ProbeForSwap
+	pinging    atomic.Bool  // changed under the transport's lock, which guards the rest
 
-	twice    bool       // a call has come from a library other than GoLibrary
-	answered uint32     // the number of the last that was
-	underWay []sentPing // oldest first
-	givenUp  uint64
-	waiting  []func(open bool)
+	twice      bool       // a call has come from a library other than GoLibrary
+	answered   uint32     // the number of the last that was
+	underWay   []sentPing // oldest first
+	givenUp    uint64
+	probeAfter time.Time // presence.Tie.ProbeAfter
+	waiting    []func(open bool)
 }
 
 // A sentPing is one that has not been acknowledged.
@@ -67,29 +69,37 @@ func (c *serverConn) Probe() {
 	}
 }
 
-// NoteSwap says that the call is a swap, so that the client's next get is likely to lead to another.
+// After a swap, so many of the connection's reads are answered with a probe.
+const probesForSwap = 64
+
+// NoteSwap says that the call is a swap, so that the client's next gets are likely to lead to others.
 func (c *Call) NoteSwap() {
-	if swapped := &c.conn.pings.swapped; !swapped.Load() {
-		swapped.Store(true)
+	if left := &c.conn.pings.probesLeft; left.Load() != probesForSwap {
+		left.Store(probesForSwap)
 	}
 }
 
-// ProbeForSwap comes before a linearizable get is answered. A write that follows needs
-// a ping, which then shares the reply's packet, and is answered by the time that the write comes.
-// Among many calls it would only be under way when the next round began, which would then wait for two.
-func (c *Call) ProbeForSwap() {
-	const fewCalls = 128
-	if swapped := &c.conn.pings.swapped; swapped.Load() && c.t.openCalls.Load() <= fewCalls {
-		swapped.Store(false)
-		c.t.mu.Lock()
-		defer c.t.unlock()
-		if !c.t.polled { // which is pinged for every round
-			c.conn.pingLocked()
-		}
+// ProbeForSwap comes before a linearizable read is answered, whose own answer had reached the router by readAt. A write of its key
+// needs a later probe. So that shares the reply's packet, and is answered by the time that the write comes. Reads with the same readAt share one.
+func (c *Call) ProbeForSwap(readAt time.Time) {
+	p := &c.conn.pings
+	if p.readAt.Load() == readAt.UnixNano() {
+		return
+	}
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	p.readAt.Store(readAt.UnixNano())
+	probes := p.probesLeft.Load() > 0 && len(p.underWay) < mostPings
+	if probes {
+		p.probesLeft.Add(-1)
+		c.conn.sendProbeLocked()
+	}
+	if (!probes || p.twice) && readAt.After(p.probeAfter) {
+		p.probeAfter = readAt
 	}
 }
 
-// mostPings may be under way on a polled connection. A flood's round trips are long, and nobody should wait for two in a row.
+// mostPings may be under way on one connection. A flood's round trips are long, and nobody should wait for two in a row.
 const mostPings = 16
 
 // ProbeAgain implements presence.Batcher.

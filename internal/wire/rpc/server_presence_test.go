@@ -117,11 +117,11 @@ func TestOnlyAClientThatSwapsIsPingedWithAnAnswer(t *testing.T) {
 	dialRaw(t, server.address).call(1, methodHold, nil)
 	call := await(t, server.held)
 	defer call.Reply()
-	if call.ProbeForSwap(); call.conn.pings.pinging.Load() {
+	if call.ProbeForSwap(time.Now()); call.conn.pings.pinging.Load() {
 		t.Error("a client that only reads was pinged")
 	}
 	call.NoteSwap()
-	if call.ProbeForSwap(); !call.conn.pings.pinging.Load() {
+	if call.ProbeForSwap(time.Now()); !call.conn.pings.pinging.Load() {
 		t.Error("a client that swaps was not pinged")
 	}
 }

@@ -14,10 +14,11 @@ type Conn interface {
 
 // A Leader is where writes go. The zero Leader says that there is none.
 type Leader struct {
-	Conn    Conn
-	Term    uint64
-	Clock   *PeerClock
-	Stalled bool // shardapi.Beacon.Stalled
+	Conn      Conn
+	Term      uint64
+	Clock     *PeerClock
+	Stalled   bool // shardapi.Beacon.Stalled
+	MarksKeys bool // its connection speaks version.KeyReads
 }
 
 const (

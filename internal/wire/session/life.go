@@ -1,6 +1,10 @@
 package session
 
-import "time"
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
 
 // Each attempt to send a write has a life: the leader may append it only for that long after the caller was last known
 // to be waiting. The life grows with the leader's round trip, but not the age that this knowledge may have when the attempt is made:
@@ -25,13 +29,13 @@ func (r *roundTrips) add(sentAt, now time.Duration) {
 func (r *roundTrips) usual() time.Duration { return min(r.last, r.before) }
 
 // lifeOf returns until when an attempt that is made now may be appended.
-// It reports false if the caller must be heard from first.
-func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, ok bool) {
+// It also returns the attempt's stamp, and reports false if the caller must be heard from first.
+func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, stamp shardapi.Stamp, ok bool) {
 	p := &write.progress
 	trip := max(w.trips.usual(), p.roundTrip)
 	life := max(longLife, 2*trip)
 	if p.tie.Line == nil {
-		return min(p.sendBy, now+life), true
+		return min(p.sendBy, now+life), 0, true
 	}
 	seen := p.tie.Line.Seen()
 	needed, surely := now+trip, p.surelyWantedUntil
@@ -45,5 +49,6 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 		p.tie.Line.Probe()
 	}
 	until = now - age + life
-	return min(until, surely), until > needed && age < longLife && w.covers(seen.Asked, w.mark)
+	stamp, heard := w.stampFor(p, seen.Asked)
+	return min(until, surely), stamp, until > needed && age < longLife && heard
 }

@@ -84,7 +84,8 @@ type progress struct {
 	term   uint64
 	sentAt time.Duration
 
-	roundTrip time.Duration // of its last attempt
+	roundTrip   time.Duration // of its last attempt
+	reservation leftReservation
 
 	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
 	missed  bool // a read has overtaken it, or an answer of its caller's was of no use to it

@@ -59,6 +59,7 @@ type Writer struct {
 	leader       *PeerClock
 	conn         Conn
 	term         uint64
+	marksKeys    bool
 	leaderLost   time.Duration
 	leaderlessAt time.Duration // when there was last none
 	trips        roundTrips
@@ -77,7 +78,8 @@ type Writer struct {
 	unsent      bool // some of numbered have no attempt under way
 
 	clients clients
-	mark    mark        // what writes carry
+	mark    mark // what writes carry at least
+	heard   marks
 	recalls []recall    // not yet released, oldest first
 	down    atomic.Bool // there is no leader, or it is Stalled. The Docket reads this
 
@@ -234,6 +236,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 		return
 	}
 	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit(w.options.Stripes)
+	w.marksKeys, w.heard = leader.MarksKeys, w.heard[:0]
 	w.mark, w.recalls = mark{heardAt: now}, nil // an earlier leader may have answered reads until now
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
@@ -335,7 +338,7 @@ func (w *Writer) number(write *Write) {
 // attempt queues write on the leader's connection, or ends it if it is too late.
 func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
-	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Line.Seen
+	until, stamp, present := w.lifeOf(write, now) // must come before the call of Canceled: see Line.Seen
 	permit, permitted, present := w.admit(write, present, now)
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) || (p.unsentOf != nil && p.unsentOf.gone) {
 		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
@@ -362,15 +365,16 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 	w.unflushed += max(1, write.Ticket.Cost)
 	w.credit.spend(write.Ticket.Cost, now)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
-		Term:     w.term,
-		AppendBy: w.leader.at(until),
-		Tied:     p.tie.Line != nil && w.options.Docket == nil,
-		Permit:   permit,
-		Stamp:    w.mark.stamp,
-		Cost:     write.Ticket.Cost,
-		InDoubt:  p.inDoubt,
-		Regular:  write.Ticket.Regular,
-		Command:  write.command(w.floor),
+		Term:        w.term,
+		AppendBy:    w.leader.at(until),
+		Tied:        p.tie.Line != nil && (w.options.Docket == nil || w.marksKeys),
+		Permit:      permit,
+		Stamp:       stamp,
+		Reservation: w.reservationFor(p),
+		Cost:        write.Ticket.Cost,
+		InDoubt:     p.inDoubt,
+		Regular:     write.Ticket.Regular,
+		Command:     write.command(w.floor),
 	}.Append)
 }
 
@@ -394,11 +398,8 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
-	if code == shardapi.Overtaken && w.options.Docket != nil {
-		w.options.Docket.overtaken(write)
-	} else if code == shardapi.Overtaken {
-		stamp, _ := shardapi.ParseStamp(a.Reply.Body) // a wrong one only has the write overtaken again
-		w.adopt(mark{stamp, now})
+	if code == shardapi.Overtaken {
+		w.overtaken(write, a.Reply.Body, now)
 	}
 	if code == shardapi.Overtaken || code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
 		if w.clients.addUnsent(p); code == shardapi.Overtaken && w.leader != nil {

@@ -29,20 +29,25 @@ type WriteRequest struct {
 	Term     uint64
 	AppendBy time.Duration
 	// A Tied write is a client's, which was still waiting after its router had heard of Stamp.
-	Tied    bool
-	Stamp   Stamp
-	Permit  Permit // in a striped shard, in place of those
-	Cost    int    // against the router's credit
-	InDoubt bool   // an earlier attempt may have been appended
-	Command Command
-	Regular bool // it is the renewal of a key that renews as a node does
+	Tied        bool
+	Stamp       Stamp
+	Permit      Permit // in a striped shard, where Stamp serves only the reads of single keys
+	Cost        int    // against the router's credit
+	InDoubt     bool   // an earlier attempt may have been appended
+	Command     Command
+	Regular     bool        // it is the renewal of a key that renews as a node does
+	Reservation Reservation // zero before cluster version 11
 }
 
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
 	b = w.Permit.Append(w.Stamp.Append(codec.AppendBool(b, w.Tied)))
-	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
+	b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt))
+	if w.Reservation != (Reservation{}) {
+		return w.Reservation.append(codec.AppendBool(b, w.Regular))
+	}
+	if w.Regular {
 		b = codec.AppendBool(b, true)
 	}
 	return b
@@ -54,6 +59,9 @@ func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int()), Permit: ReadPermit(&r)}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	w.Regular = r.Len() > 0 && r.Bool()
+	if r.Len() > 0 {
+		w.Reservation = readReservation(&r)
+	}
 	return w, r.Err()
 }
 
@@ -101,6 +109,7 @@ type ReadRequest struct {
 	ID           uint64
 	Op           Op
 	Linearizable bool
+	ByKey        bool // it travels as a FrameKeyRead
 	Cheap        bool // if it is not, the answer is Underpriced
 	MinRevision  int64
 	// Reign is what OpVouch asks about. On a linearizable read it says that the
@@ -199,6 +208,7 @@ type Beacon struct {
 	Dozing             bool          // the next beacon may take DozeFor longer than usual
 	Epoch              uint64        // of its History
 	HasEpoch           bool          // an earlier release's beacon has none
+	Stamp              Stamp         // 0 unless it leads, and a read of single keys settles only those
 }
 
 // DozeFor is how much further apart a stripe's beacons and reports are while nobody uses it.
@@ -216,6 +226,9 @@ func (n Beacon) Append(b []byte) []byte {
 	if b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes); n.HasEpoch {
 		b = codec.AppendUint(b, n.Epoch)
 	}
+	if n.HasEpoch && n.Stamp != 0 {
+		b = n.Stamp.Append(b)
+	}
 	return b
 }
 
@@ -232,6 +245,9 @@ func ParseBeacon(b []byte) (Beacon, error) {
 	}
 	if n.HasEpoch = r.Len() > 0; n.HasEpoch {
 		n.Epoch = r.Uint()
+	}
+	if r.Len() > 0 {
+		n.Stamp = Stamp(r.Int())
 	}
 	return n, r.Err()
 }

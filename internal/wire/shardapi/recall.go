@@ -20,7 +20,7 @@ const (
 )
 
 // Overtaken is decided before the log, between replica and shard client only: a read has gone on since the write's client was
-// last heard from. Reply.Body is that read's Stamp.
+// last heard from. Reply.Body is an Overtaking, or empty if the write's permit is below the floor.
 const Overtaken Code = 96
 
 // LongestHold bounds Hold.For.

@@ -165,6 +165,9 @@ func (c *Client) View() View {
 	return v
 }
 
+// SettlesByKey reports whether the leader takes Read.ByKey into account. It never blocks.
+func (c *Client) SettlesByKey() bool { return c.routes.Load().news.Stamp != 0 }
+
 // QueueStats describes the writes that are waiting for room at the leader.
 func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 	c.mu.Lock()
@@ -273,6 +276,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				r.contact.hear(conn, beacon, now)
 				r.contact.attendance.countResent(conn.Resent(), now)
 				c.chooseRoutesLocked(now)
+				c.writer.HearStamp(conn, beacon.Term, beacon.Stamp, now)
 				c.writer.Pump(now)
 			})
 		case shardapi.FramePresent:

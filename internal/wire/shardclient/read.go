@@ -22,6 +22,8 @@ type Read struct {
 	// Any other may be answered by any proven replica that has reached MinRevision.
 	Linearizable bool
 	MinRevision  int64
+	// ByKey lets a linearizable read settle only the timed-out writes of the keys that it names.
+	ByKey bool
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
 	// A bulk read ForFeed stands in for a feed. It is paced as one, or it would never gain on the writes.

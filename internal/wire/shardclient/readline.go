@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // readsPerLine small reads share a connection, and so their system calls, before another is used.
@@ -116,7 +117,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	}
 	l.lastID++
 	dictionaries := c.dictionariesFor(q)
-	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
+	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, ByKey: q.ByKey, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	request.Dictionaries = dictionaries.ids
 	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, bulk: q.Bulk, client: c}
 	if l.takesReadsLocked() {
@@ -137,7 +138,11 @@ func (l *readLine) sendLocked(c *Client, request shardapi.ReadRequest) {
 		w.refers = true
 		l.waiting[request.ID] = w
 	}
-	l.conn.Send(shardapi.FrameRead, request.Append)
+	if request.ByKey && request.Linearizable && l.conn.Version >= version.KeyReads {
+		l.conn.Send(shardapi.FrameKeyRead, request.Append)
+	} else {
+		l.conn.Send(shardapi.FrameRead, request.Append)
+	}
 }
 
 func (l *readLine) sendEarlyLocked(c *Client) {
@@ -222,9 +227,15 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	l.mu.Unlock()
 
 	for {
-		_, payload, err := conn.Receive()
+		kind, payload, err := conn.Receive()
 		if err != nil {
 			return
+		}
+		if kind == shardapi.FrameReadStamp {
+			if c.hearReadStamp(target, payload) != nil {
+				return
+			}
+			continue
 		}
 		a, err := shardapi.ParseReadAnswer(payload)
 		if err != nil {

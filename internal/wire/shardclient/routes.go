@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A replica is one replica of the shard, as the Client knows it.
@@ -154,7 +155,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader session.Leader
 	if next.leader != nil {
 		k := &next.leader.contact
-		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock, Stalled: k.beacon.Stalled}, next.leader
+		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock, Stalled: k.beacon.Stalled, MarksKeys: k.conn.Version >= version.KeyReads}, next.leader
 	}
 	if next.fallback != nil {
 		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision

@@ -42,6 +42,17 @@ func (c *Client) heard(line presence.Line, open bool) {
 	})
 }
 
+// hearReadStamp takes a stamp from a read connection. Writes may carry it only if their own leads to the same reign.
+func (c *Client) hearReadStamp(from *replica, payload []byte) error {
+	s, err := shardapi.ParseReadStamp(payload)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && from.contact.beacon.History == s.History {
+		c.writer.HearStamp(from.contact.conn, s.Term, s.Stamp, c.now())
+	}
+	return err
+}
+
 func (c *Client) tickSoonLocked() {
 	routes := c.routes.Load()
 	woken := c.dozing && (!routes.news.Dozing || c.writer.HasWork() && !c.options.Reports) // nobody waits for a dozing stripe's report

@@ -1,0 +1,107 @@
+package etcdapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+var plainAndStriped = map[string]string{
+	"plain":   "shards: [{name: default, replicas: 1}]",
+	"striped": "shards: [{name: default, stripes: 2, replicas: 1}]",
+}
+
+// Gets of the far client's key overtake its writes, and then wait for them to come again. They share batches with the gets that are timed.
+func TestGetsDoNotWaitForAFarWriterOfAnotherKey(t *testing.T) {
+	t.Parallel()
+	const lag, other = 400 * time.Millisecond, defaultKey + "-other"
+	for name, config := range plainAndStriped {
+		t.Run(name, func(t *testing.T) {
+			cluster := harness.Start(t, harness.Options{Config: config})
+			endpoints := cluster.Endpoints("")
+			far, line := dialHeld(t, cluster, endpoints[0])
+			near := cluster.Dial(nil, endpoints[1])
+			put(t, far, defaultKey, "")
+			line.lag.Store(int64(lag))
+
+			ctx, stop := context.WithCancel(t.Context())
+			var reading sync.WaitGroup
+			var delayed time.Duration
+			reading.Go(func() { timeGets(ctx, t, near, defaultKey, lag) })
+			reading.Go(func() { delayed = timeGets(ctx, t, near, other, lag/2) })
+			began := time.Now()
+			for range 2 {
+				_, err := far.Put(within(t), defaultKey, "")
+				if err != nil {
+					t.Error(err)
+				}
+			}
+			stop()
+			reading.Wait()
+			if took := time.Since(began); delayed > took/5 {
+				t.Errorf("gets of another key were held up for %v of %v", delayed, took)
+			}
+		})
+	}
+}
+
+// timeGets gets a key until ctx ends, and returns the sum of the times that were over a limit.
+func timeGets(ctx context.Context, t *testing.T, c *clientv3.Client, key string, limit time.Duration) (delayed time.Duration) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		_, err := c.Get(ctx, key)
+		if err != nil && ctx.Err() == nil {
+			t.Error(err)
+			break
+		}
+		if took := time.Since(began); took > limit {
+			delayed += took
+		}
+	}
+	return delayed
+}
+
+func TestASwapIsNotOvertakenByItsOwnGet(t *testing.T) {
+	t.Parallel()
+	const swaps = 100
+	cluster := harness.Start(t, harness.Options{Config: plainAndStriped["plain"]})
+	client := cluster.Dial(nil, cluster.Endpoints("")[0])
+	put(t, client, defaultKey, "")
+	for range swaps {
+		unchanged := clientv3.Compare(clientv3.ModRevision(defaultKey), "=", get(t, client, defaultKey).Kvs[0].ModRevision)
+		reply, err := client.Txn(within(t)).If(unchanged).Then(clientv3.OpPut(defaultKey, "")).Else(clientv3.OpGet(defaultKey)).Commit()
+		if must(t, err); !reply.Succeeded {
+			t.Fatal("a swap failed")
+		}
+	}
+	overtaken := regexp.MustCompile(`keyspace_replica_overtaken_writes_total\{.*\} (\d+)`)
+	count := func() string {
+		response, err := http.Get("http://" + cluster.Status().Shards[0].Replicas[0].Admin + "/metrics")
+		must(t, err)
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		must(t, err)
+		return string(overtaken.FindSubmatch(text)[1])
+	}
+	if n := count(); n != "0" {
+		t.Errorf("%s of %d swaps were sent twice", n, swaps)
+	}
+
+	// A get through another router does overtake a write, which shows that the metric counts.
+	elsewhere := cluster.Dial(nil, cluster.Endpoints("")[1])
+	for deadline := time.Now().Add(harness.Patience); count() == "0"; {
+		if time.Now().After(deadline) {
+			t.Fatal("no write is counted as overtaken")
+		}
+		get(t, elsewhere, defaultKey)
+		put(t, client, defaultKey, "")
+	}
+}

@@ -1,0 +1,162 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A KeyRead is a linearizable read that need settle only the writes of some keys.
+type KeyRead struct {
+	// Keys must not change until Done is called. An ordering group's reads have none, and stand for any key.
+	Keys [][]byte
+	// Reign is set if the reader is asking the followers itself.
+	Reign shardapi.Reign
+	// Done is called with true once the state shows the outcome of every client's write of those keys that has been received,
+	// or whose client has given up. Later writes of them need the stamp.
+	Done func(stamp shardapi.ReadStamp, ok bool)
+}
+
+// keyReads is a leader's side of the rule at shardapi.FrameKeyRead, during one reign.
+//
+// Only marks keeps the answers of single keys right. Reservations decide how often a write has to be sent again.
+type keyReads struct {
+	marks        readMarks
+	reservations reservations
+	waiting      []waitingRead   // wait for reservations, oldest first
+	gathered     []func(ok bool) // are marked, and wait for more to share a barrier with
+}
+
+type waitingRead struct {
+	KeyRead
+	since time.Duration
+}
+
+// Reserved reports whether a read of a key would wait for a write that is to come again.
+// A batch of clients' gets should leave such a key out, so that the others do not wait.
+func (p *Proposer) Reserved(key []byte) bool { return p.keyReads.reservations.cover(key) }
+
+// ReadKeys begins a read.
+func (p *Proposer) ReadKeys(n *consensus.Node, r KeyRead, now time.Duration) {
+	k := &p.keyReads
+	switch {
+	case !p.serving:
+		r.Done(shardapi.ReadStamp{}, false)
+	case k.awaitsReservation(r):
+		k.waiting = append(k.waiting, waitingRead{r, now})
+	default:
+		p.markRead(n, r, now)
+		p.tickKeyReads(n, now)
+	}
+}
+
+func (k *keyReads) awaitsReservation(r KeyRead) bool {
+	if len(r.Keys) == 0 {
+		return len(k.reservations.byStamp) > 0
+	}
+	return slices.ContainsFunc(r.Keys, k.reservations.cover)
+}
+
+// markRead shuts out the earlier writes of a read's keys that have yet to come, and has the read wait for those that have.
+func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
+	k, stamp := &p.keyReads, shardapi.ReadStamp{History: n.Name(), Term: p.term, Stamp: p.recalls.issue(now)}
+	for _, key := range r.Keys {
+		k.marks.mark(hashOf(key), stamp.Stamp)
+	}
+	if len(r.Keys) == 0 {
+		k.marks.markAll(stamp.Stamp)
+	}
+	done := func(ok bool) { r.Done(stamp, ok) }
+	switch {
+	case !p.holds() && n.Vouches(r.Reign):
+		done(true)
+	case slices.ContainsFunc(p.queue, (*Batch).hasClients):
+		k.gathered = append(k.gathered, p.countReads(max(len(r.Keys), 1), done))
+	case p.encoding != nil: // whose writes can no longer run out of time
+		p.encoding.reads = append(p.encoding.reads, done)
+	case p.permits != nil:
+		n.Read(done)
+	default:
+		k.gathered = append(k.gathered, p.countReads(max(len(r.Keys), 1), done))
+	}
+}
+
+// tickKeyReads lets reads go on that have waited long enough, for reservations or for each other.
+func (p *Proposer) tickKeyReads(n *consensus.Node, now time.Duration) {
+	k := &p.keyReads
+	k.marks.age(now)
+	k.reservations.expire(now)
+	if k.reservations.anyClosed || len(k.waiting) > 0 && now-k.waiting[0].since >= shardapi.LongestHold {
+		p.releaseReserved(n, now)
+	}
+	if len(k.gathered) == 0 || p.gatheringReads(now) > 0 {
+		return
+	}
+	p.readGatherer.restart(now)
+	gathered := k.gathered
+	k.gathered = nil
+	for _, done := range gathered {
+		p.readAfterQueue(n, done)
+	}
+}
+
+func (p *Proposer) releaseReserved(n *consensus.Node, now time.Duration) {
+	k := &p.keyReads
+	k.reservations.anyClosed = false
+	k.waiting = slices.DeleteFunc(k.waiting, func(r waitingRead) bool {
+		if k.awaitsReservation(r.KeyRead) {
+			if now-r.since < shardapi.LongestHold {
+				return false
+			}
+			k.reservations.closeRanges()
+		}
+		p.markRead(n, r.KeyRead, now)
+		return true
+	})
+}
+
+// dropOvertakenByKey takes out of a router's writes those that a read of one of their keys has overtaken.
+func (p *Proposer) dropOvertakenByKey(received *Batch, now time.Duration) {
+	k := &p.keyReads
+	received.dropSome(func(w *pendingWrite) (shardapi.Reply, bool) {
+		if !w.tied {
+			return shardapi.Reply{}, false
+		}
+		unproven := w.scope
+		if k.reservations.redeem(w) {
+			unproven.ranges = nil
+		}
+		if !k.marks.readSince(unproven, w.stamp) {
+			return shardapi.Reply{}, false
+		}
+		stamp := p.recalls.issue(now)
+		k.reservations.open(&reservation{scope: w.scope, stamp: stamp, from: w.from, until: now + min(w.reservation.For, shardapi.LongestHold)})
+		return shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: stamp, ByKey: true}.Append(nil)}, true
+	})
+}
+
+// Stamp returns one for a beacon, which keeps the stamps of routers that read nothing ahead of the marks that are forgotten.
+func (p *Proposer) Stamp(now time.Duration) shardapi.Stamp { return p.recalls.issue(now) }
+
+// Mirrors comes before each Enqueue of a stripe that a change of stripes has made. Until the switch its keys are read from
+// other groups, which keep the marks. So it takes no write from before it was last found to mirror, or first found not to.
+func (p *Proposer) Mirrors(still bool, now time.Duration) {
+	if !p.opened {
+		p.keyReads.reservations.closeRanges()
+		p.keyReads.marks.markAll(p.recalls.issue(now))
+	}
+	p.opened = !still
+}
+
+// end fails the reads that wait, at the end of a reign. A router probes its clients anew for the next leader, so no mark is needed.
+func (k *keyReads) end() {
+	for _, r := range k.waiting {
+		r.Done(shardapi.ReadStamp{}, false)
+	}
+	for _, done := range k.gathered {
+		done(false)
+	}
+	*k = keyReads{}
+}

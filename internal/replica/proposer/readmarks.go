@@ -1,0 +1,62 @@
+package proposer
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Marks are kept for one generation at least. That is longer than a stamp takes to reach a router and come back with a write.
+const generationTime, generationKeys = 2 * time.Second, 1 << 17
+
+// readMarks are the stamps of the latest reads of single keys. Where one is forgotten, a later stamp stands for it.
+type readMarks struct {
+	young, old generation
+	forgotten  shardapi.Stamp // stands for every key
+	latest     shardapi.Stamp // of any read
+}
+
+type generation struct {
+	stamps  map[keyHash]shardapi.Stamp
+	beganAt time.Duration
+	latest  shardapi.Stamp
+}
+
+// mark notes a read of a key.
+func (m *readMarks) mark(key keyHash, stamp shardapi.Stamp) {
+	if len(m.young.stamps) >= generationKeys {
+		m.beginGeneration(time.Duration(stamp))
+	}
+	if m.young.stamps == nil {
+		m.young = generation{stamps: make(map[keyHash]shardapi.Stamp, len(m.old.stamps)), beganAt: time.Duration(stamp)}
+	}
+	m.young.stamps[key], m.young.latest, m.latest = stamp, stamp, stamp
+}
+
+// markAll notes a read that may have been of any key.
+func (m *readMarks) markAll(stamp shardapi.Stamp) { m.forgotten, m.latest = stamp, stamp }
+
+// age forgets old marks.
+func (m *readMarks) age(now time.Duration) {
+	if now-m.young.beganAt >= generationTime {
+		m.beginGeneration(now)
+	}
+}
+
+func (m *readMarks) beginGeneration(now time.Duration) {
+	m.forgotten = max(m.forgotten, m.old.latest)
+	m.old, m.young = m.young, generation{beganAt: now}
+}
+
+// readSince reports whether a key of a scope may have been read under a later stamp than since.
+func (m *readMarks) readSince(s scope, since shardapi.Stamp) bool {
+	if since >= m.latest {
+		return false
+	}
+	for _, key := range s.keys {
+		if since < m.forgotten || since < m.young.stamps[key] || since < m.old.latest && since < m.old.stamps[key] {
+			return true
+		}
+	}
+	return len(s.ranges) > 0
+}
