@@ -1,4 +1,4 @@
-# What keyspace-gateway's own user needs for --direct, and to tell the other gateways its load. docs/gateway.md has the steps.
+# What keyspace-gateway's own user needs for --direct, to serve watches, and to tell the other gateways its load. docs/gateway.md has the steps.
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRole
 metadata: {name: keyspace-gateway-direct}
@@ -10,6 +10,12 @@ rules:
     verbs: [list, watch]
   - {apiGroups: [rbac.authorization.k8s.io], resources: [clusterroles, clusterrolebindings], verbs: [list, watch]}
   - {nonResourceURLs: [/metrics, /metrics/slis], verbs: [get]}
+  # For served watches. If you leave a resource out, the gateway forwards its watches.
+  - {apiGroups: [""], resources: [services, configmaps, secrets, nodes], verbs: [list, watch]}
+  - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}
+  - {apiGroups: [networking.k8s.io], resources: [servicecidrs], verbs: [list, watch]}
+  - {apiGroups: [storage.k8s.io], resources: [csidrivers], verbs: [list, watch]}
+  - {apiGroups: [node.k8s.io], resources: [runtimeclasses], verbs: [list, watch]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding

@@ -120,7 +120,9 @@ var mayImport = map[string]string{
 	"balance":      "",
 	"podstatus":    "",
 	"listgate":     "",
-	"gateway":      "listgate podstatus balance direct front gate room upstream",
+	"watchlog":     "",
+	"served":       "room upstream watchlog watchstream",
+	"gateway":      "served listgate podstatus balance direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

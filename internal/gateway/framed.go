@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
@@ -33,6 +34,9 @@ type framed struct {
 	unread  *unreadBytes     // of a watch, or nil
 	leave   context.CancelFunc
 
+	servable   *served.Read // or nil
+	listAnswer room.Claim   // of a list that is forwarded after all
+
 	sent   time.Time
 	status int             // once the answer has begun
 	held   *apicall.Answer // the beginning of one that may be the store's refusal
@@ -47,8 +51,15 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		return nil
 	}
 	f := &framed{head: head}
-	if f.sort(h, peer, head.Method, path, query, h2.Value(head.Fields, "authorization")); !f.caller.Known || f.unauthorized() || !upstream.Relays(f.Kind) ||
+	if f.sort(h, peer, head.Method, path, query, h2.Value(head.Fields, "authorization")); !f.caller.Known || f.unauthorized() ||
 		f.Kind == apicall.Other && (!f.caller.Node || !strings.HasPrefix(path, "/api")) {
+		return nil
+	}
+	if (f.Kind == apicall.List || f.Kind == apicall.Watch) && head.Length == 0 {
+		f.servable = served.ReadOf(path, f.Namespace, f.Resource, query, head.Fields)
+		f.asksOnly = f.servable != nil && f.servable.NeedsSnapshot()
+	}
+	if !upstream.Relays(f.Kind) && !f.asksOnly {
 		return nil
 	}
 	if f.renews() {
@@ -110,14 +121,18 @@ func (f *framed) Released() {
 	if f.room.Give(f.claimed); f.watched != nil {
 		f.watched()
 		f.unread.close()
-		f.read.End(false)
 	}
+	if f.listAnswer.Bytes > 0 {
+		f.room.Give(f.listAnswer)
+	}
+	f.read.End(false)
 }
 
 func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a.Body) }
 
 func (f *framed) forward() {
 	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f}
+	f.prepareToServe(relay)
 	f.sent = time.Now()
 	if f.relay.Store(relay); f.abandoned() {
 		relay.Cancel()
@@ -156,6 +171,10 @@ func (f *framed) Received(data []byte, last bool) {
 		}
 		f.held, data = nil, held.Body
 		f.begin(held.Status, held.Fields, false)
+	}
+	f.read.Received(data)
+	if last {
+		f.read.End(true)
 	}
 	f.stream.Write(data, last)
 	f.flushStream(last)

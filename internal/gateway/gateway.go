@@ -12,6 +12,7 @@
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
+//	served     takes a list or a watch back once an apiserver has accepted it, if many callers share its objects
 //
 // Package balance decides when callers are sent to another gateway.
 //
@@ -33,6 +34,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -107,6 +109,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
+	g.handler.served = served.Start(ctx, served.Options{APIServers: g.apiservers, Room: g.handler.room, Bytes: o.Memory / 16, Log: o.Log})
 	g.front, err = front.Serve(ctx, listener, front.Options{
 		Handler: g.handler, Take: g.handler.take, Credentials: g.credentials.Load, TLS: o.TLS, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),

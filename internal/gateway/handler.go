@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/listgate"
 	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
@@ -54,6 +55,7 @@ type handler struct {
 	podTurns                   *podstatus.Turns
 	brake                      gate.Brake
 	watches                    *watches
+	served                     *served.Server
 	apiservers                 *upstream.Set
 	proxyLog                   *log.Logger
 	metrics                    *metrics

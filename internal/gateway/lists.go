@@ -14,7 +14,7 @@ func (r *request) forwardByCost() {
 	if r.Kind == apicall.List || r.Kind == apicall.Watch && r.Name == "" {
 		request.Shape, request.Form = listgate.ShapeOf(r.Kind == apicall.Watch, r.path, r.query, r.accept)
 	}
-	if request.Form == listgate.Ungated {
+	if request.Form == listgate.Ungated || r.asksOnly {
 		r.forwardInTurn()
 		return
 	}

@@ -91,6 +91,15 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	})
 	gauge("keyspace_gateway_lists", "Lists, and watches that begin with every object.", prometheus.Labels{"state": "waiting"}, func() float64 { return float64(h.lists.Stats().Waiting) })
 	gauge("keyspace_gateway_lists", "Lists, and watches that begin with every object.", prometheus.Labels{"state": "under_way"}, func() float64 { return float64(h.lists.Stats().UnderWay) })
+	counter := func(name, help string, read func() int64) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) }))
+	}
+	gauge("keyspace_gateway_served_watches", "Watches under way that the gateway serves from its feeds.", nil, func() float64 { return float64(h.served.Stats().Watches) })
+	const feedsHelp = "The gateway's own watches, from which it serves its callers'. Those of a broken one are forwarded."
+	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "open"}, func() float64 { return float64(h.served.Stats().Feeds) })
+	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "broken"}, func() float64 { return float64(h.served.Stats().BrokenFeeds) })
+	counter("keyspace_gateway_served_lists_total", "Lists, and watches that begin with every object, that were answered from a shared list.", func() int64 { return h.served.Stats().Lists })
+	counter("keyspace_gateway_served_watches_behind_total", "Served watches that were ended since their callers fell behind the events that the gateway keeps.", func() int64 { return h.served.Stats().SlowWatches })
 	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents

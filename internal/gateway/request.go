@@ -34,6 +34,7 @@ type request struct {
 	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
 	inTurn   bool           // it is for the status of a crashing pod whose turn has come
+	asksOnly bool           // an apiserver is to judge it, and the gateway to send its objects
 	writable bool           // directly, as far as its head tells
 	body     []byte         // once it is held
 	turn     *gate.Turn     // while it has a seat

@@ -99,6 +99,9 @@ func (r *Room) add(c Claim, sign int64) (all, files int64, own holding) {
 	return r.taken.Add(sign * c.Bytes), r.files.Add(sign * c.Files), own
 }
 
+// Count adds memory that has a bound of its own, or takes it away again.
+func (r *Room) Count(bytes int64) { r.taken.Add(bytes) }
+
 // Full returns the part that is taken.
 func (r *Room) Full() float64 { return float64(r.taken.Load()) / float64(r.size) }
 

@@ -1,0 +1,167 @@
+package served
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"k8s.io/apimachinery/pkg/watch"
+
+	"example.com/keyspace.git/internal/gateway/watchlog"
+	"example.com/keyspace.git/internal/gateway/watchstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	tickEvery = 100 * time.Millisecond
+	// A feed counts as open, or as current, for this long after it was last seen to be. That bridges the change from one upstream watch to the next.
+	lately = time.Second
+	// A feed that no apiserver has served for this long ends its watches.
+	longestSilence = time.Minute
+	idleFeedLife   = 2 * time.Minute
+	// A caller hears of a newer version each minute, so it can resume after a few minutes away.
+	historyAge = 5 * time.Minute
+	// A single object's event is kept only for the callers that watch it already.
+	namedFrameAge = 30 * time.Second
+)
+
+var errDisordered = errors.New("the apiserver has sent an event with no version, or out of order")
+
+// A Feed has the events and the snapshots of one selection, in one encoding. It is safe for concurrent use.
+type Feed struct {
+	feedKey
+	server   *Server
+	wantedAt time.Time // the server's lock guards it
+
+	// openAt is when an upstream watch was last seen to be open, and currentAt when that also had an apiserver that showed signs of life.
+	openAt, currentAt atomic.Pointer[time.Time]
+	snapshots         [forms]snapshots
+
+	mu      sync.Mutex
+	log     *watchlog.Log // or nil
+	counted int64         // the log's bytes, as the server and the room know them
+	edition int64         // rises with each event, and each new log
+}
+
+func startFeed(s *Server, key feedKey) *Feed {
+	f := &Feed{feedKey: key, server: s}
+	for form := range forms {
+		f.snapshots[form].feed, f.snapshots[form].form = f, form
+	}
+	ctx, stop := context.WithCancel(s.ctx)
+	go func() {
+		(&follower{feed: f}).run(ctx)
+		f.replaceLog(nil)
+	}()
+	go func() {
+		defer stop()
+		f.tend(ctx)
+	}()
+	return f
+}
+
+func isRecent(at *atomic.Pointer[time.Time], within time.Duration) bool {
+	last := at.Load()
+	return last != nil && time.Since(*last) < within
+}
+
+func markNow(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
+
+func (f *Feed) isOpen() bool    { return isRecent(&f.openAt, lately) }
+func (f *Feed) isCurrent() bool { return isRecent(&f.currentAt, lately) }
+
+// tend keeps the log within its limits, and returns when nobody wants the feed.
+func (f *Feed) tend(ctx context.Context) {
+	for pause.For(ctx, lately) {
+		readers := 0
+		f.mu.Lock()
+		if f.log != nil {
+			f.trimLocked()
+			readers = f.log.Readers()
+		}
+		f.mu.Unlock()
+		if readers == 0 && f.server.retireIfUnwanted(f) {
+			return
+		}
+	}
+}
+
+// trimLocked leaves the log half of what the other feeds do not use. So busy feeds get equal parts, and a new one always finds some.
+func (f *Feed) trimLocked() {
+	usedByOthers := f.server.logBytes.Load() - f.counted
+	limits := watchlog.Limits{Bytes: (f.server.Bytes - usedByOthers) / 2, FrameAge: historyAge, ChangeAge: historyAge}
+	if f.byName {
+		limits.FrameAge = namedFrameAge
+	}
+	f.log.Trim(time.Now(), limits)
+	f.countLocked(f.log.Bytes())
+}
+
+func (f *Feed) countLocked(bytes int64) {
+	f.server.logBytes.Add(bytes - f.counted)
+	f.server.Room.Count(bytes - f.counted)
+	f.counted = bytes
+}
+
+// replaceLog ends the watches of the present log. next may be nil.
+func (f *Feed) replaceLog(next *watchlog.Log) {
+	f.openAt.Store(nil)
+	f.currentAt.Store(nil)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.log != nil {
+		f.log.Close()
+	}
+	f.log = next
+	f.edition++
+	f.countLocked(0)
+}
+
+// version returns how far the log has come, if there is one.
+func (f *Feed) version() (version uint64, ok bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.log == nil {
+		return 0, false
+	}
+	return f.log.Version(), true
+}
+
+// record takes an event other than an error. Only the follower calls it, while there is a log.
+func (f *Feed) record(event watchstream.Event, frame []byte) error {
+	version, ok := VersionOf(event.ResourceVersion)
+	if !ok {
+		return errDisordered
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if event.Type == watch.Bookmark {
+		f.log.Advance(version)
+		return nil
+	}
+	if !f.log.Append(time.Now(), objectKey(string(event.Namespace), string(event.Name)), version, frame) {
+		return errDisordered
+	}
+	f.edition++
+	f.trimLocked()
+	return nil
+}
+
+// currentEdition returns a number that changes whenever the objects do, or 0 if the feed cannot tell.
+func (f *Feed) currentEdition() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.isCurrent() {
+		return 0
+	}
+	return f.edition
+}
+
+// join places a watch after a version.
+func (f *Feed) join(a *Answer, object string, after uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.log != nil && f.isOpen() && f.log.Join(&a.cursor, a, object, after)
+}

@@ -1,0 +1,288 @@
+package served
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/gateway/watchlog"
+	"example.com/keyspace.git/internal/gateway/watchstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	// An apiserver sends a bookmark shortly before a watch's timeout. So a feed is a row of short watches, called rounds, each at an apiserver chosen anew.
+	// The round after any change is brief. That soon brings the feed to a version from which an apiserver that has just started can go on.
+	usualRound, briefRound = 30 * time.Second, 4 * time.Second
+	askTimeout             = 3 * time.Second
+	longestRest            = 5 * time.Second
+)
+
+var (
+	errExpired    = errors.New("the apiserver no longer has the events after the feed's version")
+	errWentBack   = errors.New("the store's version is below the feed's, so it has been restored")
+	errServerSwap = errors.New("other apiservers are the healthiest now")
+	errSilent     = errors.New("no apiserver has served the feed for a minute")
+	errCutShort   = errors.New("the apiserver has ended the watch at once")
+)
+
+// A follower fills a feed's log. It runs on one goroutine.
+type follower struct {
+	feed     *Feed
+	expired  []*upstream.Server // that cannot go on from the log's version
+	restarts int                // of the log, since a round last went well
+	began    time.Time          // the log
+	reported bool               // that the feed is broken
+}
+
+func (w *follower) run(ctx context.Context) {
+	length := briefRound
+	for rest := time.Duration(0); ctx.Err() == nil && pause.For(ctx, rest); {
+		err := w.round(ctx, length)
+		length = briefRound
+		switch {
+		case err == nil:
+			length, rest, w.expired, w.restarts = usualRound, 0, nil, 0
+		case errors.Is(err, errServerSwap), errors.Is(err, errExpired) && w.restarts < mostRestarts:
+			rest = 0
+		case errors.Is(err, errWentBack), errors.Is(err, errDisordered), errors.Is(err, errSilent):
+			w.dropLog(err)
+			rest = lately
+		case w.feed.isOpen():
+			rest = tickEvery / 10
+		default:
+			rest = min(2*rest+tickEvery/10, w.longestRest())
+		}
+		if ctx.Err() == nil {
+			w.report(err)
+		}
+	}
+}
+
+// longestRest is short while callers wait for the feed's events.
+func (w *follower) longestRest() time.Duration {
+	_, hasLog := w.feed.version()
+	if hasLog {
+		return lately / 2
+	}
+	return longestRest
+}
+
+func (w *follower) report(err error) {
+	refusal, refused := errors.AsType[*upstream.StatusError](err)
+	switch {
+	case refused && refusal.Code == http.StatusForbidden && !w.reported:
+		w.reported = true
+		w.feed.server.Log.Warn("forwarding watches that the gateway could serve itself. That needs the roles in gateway-direct-rbac.yaml", "resource", w.feed.name, "error", err)
+	case err == nil && w.reported:
+		w.reported = false
+		w.feed.server.Log.Info("serving watches again", "resource", w.feed.name)
+	}
+}
+
+func (w *follower) dropLog(why error) {
+	if isRecent(&w.feed.openAt, 2*longestSilence) {
+		w.feed.server.Log.Warn("ending the watches that the gateway serves of a resource", "resource", w.feed.name, "because", why)
+	}
+	w.feed.replaceLog(nil)
+	w.expired = nil
+}
+
+func (w *follower) silent() bool {
+	return time.Since(w.began) > longestSilence && !isRecent(&w.feed.currentAt, longestSilence)
+}
+
+// healthiest returns the apiservers that are as well as any.
+func healthiest(set *upstream.Set) []*upstream.Server {
+	general := slices.DeleteFunc(slices.Clone(set.Servers()), func(s *upstream.Server) bool { return !s.General })
+	best := slices.MinFunc(general, upstream.HealthiestFirst).Health()
+	well := slices.DeleteFunc(slices.Clone(general), func(s *upstream.Server) bool { return s.Health() < best })
+	if len(well) == 0 { // their health has changed meanwhile
+		return general
+	}
+	return well
+}
+
+// round follows one upstream watch to its end, and begins a new log first if there is none that an apiserver can continue.
+func (w *follower) round(ctx context.Context, length time.Duration) error {
+	servers := healthiest(w.feed.server.APIServers)
+	able := slices.DeleteFunc(slices.Clone(servers), func(s *upstream.Server) bool { return slices.Contains(w.expired, s) })
+	if len(able) == 0 {
+		w.dropLog(errExpired)
+		able = servers
+	}
+	from, hasLog := w.feed.version()
+	if hasLog && w.silent() {
+		return errSilent
+	}
+	server := able[rand.N(len(able))]
+	if !hasLog {
+		var err error
+		server, from, err = w.feed.longestHistory(ctx, servers, w.restarts)
+		if err != nil {
+			return err
+		}
+		w.feed.replaceLog(watchlog.New(from, w.feed.byName))
+		w.began = time.Now()
+		w.restarts++
+	}
+	err := w.watch(ctx, server, servers, from, length)
+	if errors.Is(err, errExpired) {
+		w.expired = append(w.expired, server)
+	}
+	return err
+}
+
+func (w *follower) watch(ctx context.Context, server *upstream.Server, servers []*upstream.Server, from uint64, length time.Duration) error {
+	f := w.feed
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	defer time.AfterFunc(length+askTimeout, func() { end(context.DeadlineExceeded) }).Stop()
+	var opened atomic.Bool
+	helpers.Go(func() { end(w.supervise(ctx, server, servers, &opened)) })
+	helpers.Go(func() {
+		// A consistent read also brings the apiserver's cache to the store's version, which the round's bookmark then has.
+		current, err := f.storeVersion(ctx, server)
+		if err == nil && current < from {
+			end(errWentBack)
+		}
+	})
+	began := time.Now()
+	err := f.readWatch(ctx, server, watchQuery(from, length), func() { opened.Store(true) }, func(event watchstream.Event, frame []byte) error {
+		if f.isOpen() {
+			markNow(&f.currentAt)
+		}
+		return f.record(event, frame)
+	})
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err == nil && time.Since(began) < lately:
+		return errCutShort
+	}
+	return err
+}
+
+// supervise tells the feed that it is open and current while that holds, and returns why the round must end.
+// A refusal of the version comes just after the answer's head, so the feed counts as open only from a later tick.
+func (w *follower) supervise(ctx context.Context, server *upstream.Server, servers []*upstream.Server, opened *atomic.Bool) error {
+	for tick, wasOpen := tickEvery/5, false; pause.For(ctx, tick); wasOpen = opened.Load() {
+		if wasOpen {
+			tick = tickEvery
+			markNow(&w.feed.openAt)
+		}
+		if wasOpen && server.Ready() {
+			markNow(&w.feed.currentAt)
+		}
+		if w.silent() {
+			return errSilent
+		}
+		if !slices.Equal(servers, healthiest(w.feed.server.APIServers)) {
+			return errServerSwap
+		}
+	}
+	return nil
+}
+
+func watchQuery(from uint64, length time.Duration) url.Values {
+	return url.Values{
+		"watch": {"true"}, "allowWatchBookmarks": {"true"},
+		"resourceVersion": {strconv.FormatUint(from, 10)}, "timeoutSeconds": {strconv.Itoa(int(length / time.Second))},
+	}
+}
+
+// An expiry is an errExpired that says from which version the apiserver could go on, or has 0.
+type expiry struct{ oldest uint64 }
+
+func (expiry) Error() string { return errExpired.Error() }
+func (expiry) Unwrap() error { return errExpired }
+
+var tooOld = regexp.MustCompile(`too old resource version: \d+ \((\d+)\)|resourceVersion for the provided watch is too old|has been compacted`)
+
+// readWatch passes on a watch's events until it ends, or take fails. The frames are lent. No error has any of an event's text.
+func (f *Feed) readWatch(ctx context.Context, server *upstream.Server, query url.Values, opened func(), take func(watchstream.Event, []byte) error) error {
+	response, err := f.get(ctx, server, query, "identity")
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	opened()
+	splitter, buffer := watchstream.Splitter{Encoding: f.encoding}, make([]byte, 32<<10)
+	for {
+		n, readErr := response.Body.Read(buffer)
+		for data := buffer[:n]; len(data) > 0 && err == nil; {
+			var frame []byte
+			frame, data, err = splitter.Next(data)
+			if frame != nil {
+				err = f.takeFrame(frame, take)
+			}
+		}
+		switch {
+		case err != nil, errors.Is(readErr, io.EOF):
+			return err
+		case readErr != nil:
+			return readErr
+		}
+	}
+}
+
+func (f *Feed) takeFrame(frame []byte, take func(watchstream.Event, []byte) error) error {
+	event, err := f.encoding.Read(frame)
+	if err != nil {
+		return err
+	}
+	if event.Type != watch.Error {
+		return take(event, frame)
+	}
+	found := tooOld.FindSubmatch(event.Object)
+	if found == nil {
+		return errors.New("the apiserver has ended the watch with an error")
+	}
+	oldest, _ := VersionOf(found[1])
+	return expiry{oldest}
+}
+
+// get asks for the feed's objects as the gateway's own user.
+func (f *Feed) get(ctx context.Context, server *upstream.Server, query url.Values, acceptEncoding string) (*http.Response, error) {
+	response, err := server.Get(ctx, f.uri(query), mediaTypes[f.encoding], acceptEncoding)
+	if err != nil {
+		return nil, err
+	}
+	encoding, known := watchstream.EncodingOf(response.Header.Get("Content-Type"))
+	if !known || encoding != f.encoding {
+		return nil, errors.Join(fmt.Errorf("the apiserver has not answered in %s", mediaTypes[f.encoding]), response.Body.Close())
+	}
+	return response, nil
+}
+
+// storeVersion reads the store's present version through an apiserver, by a consistent list of one object that need not exist.
+func (f *Feed) storeVersion(ctx context.Context, server *upstream.Server) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	var list struct{ Metadata metav1.ListMeta }
+	err := server.Ask(ctx, http.MethodGet, f.path(metav1.NamespacePublic)+"?fieldSelector=metadata.name%3D"+questionLabel, "", nil, &list)
+	if err != nil {
+		return 0, err
+	}
+	version, ok := VersionOf([]byte(list.Metadata.ResourceVersion))
+	if !ok {
+		return 0, errors.New("the apiserver's list has no version")
+	}
+	return version, nil
+}

@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"net/http"
+	"sync"
+	"time"
+
+	"k8s.io/apimachinery/pkg/watch"
+
+	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/served"
+	"example.com/keyspace.git/internal/gateway/watchstream"
+)
+
+// A takeover that fails, as while its feed starts, is tried again after firstRetry, and then after twice as long each time.
+const firstRetry, lastRetry = 50 * time.Millisecond, 15 * time.Second
+
+// A takeover receives a relayed watch that the gateway could serve itself. It passes the answer on until it knows a version up to which
+// the caller has had every event, and a feed can go on from that. It then ends the watch at the apiserver. Mostly that is as soon as the head comes.
+type takeover struct {
+	request *framed
+	read    served.Read
+
+	mu       sync.Mutex
+	feed     *served.Feed // nil unless the apiserver has accepted the watch, and it goes on
+	splitter watchstream.Splitter
+	initial  bool   // the caller has yet to get the bookmark after its initial events
+	reached  uint64 // or 0 while that is not known
+	taken    bool
+	retry    *time.Timer
+}
+
+// acceptedEncoding returns that of an answer with this head, if it is a success that the gateway can read.
+func acceptedEncoding(status int, fields []h2.Field) (watchstream.Encoding, bool) {
+	encoding, known := watchstream.EncodingOf(h2.Value(fields, "content-type"))
+	return encoding, known && status == http.StatusOK
+}
+
+func (f *framed) servedCaller(read served.Read) served.Caller {
+	watches, peer := f.watches, f.peer
+	return served.Caller{
+		Read: read, Stream: f.stream, Account: f.caller.Account(), Began: f.began,
+		Track: func(end func()) func() { return watches.begin(peer, end) },
+	}
+}
+
+func (t *takeover) Began(status int, fields []h2.Field, last bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.request.Began(status, fields, last)
+	encoding, accepted := acceptedEncoding(status, fields)
+	if !accepted || last || h2.Value(fields, "content-encoding") != "" {
+		return
+	}
+	t.feed, t.splitter.Encoding, t.initial = t.request.served.Feed(t.read, encoding), encoding, t.read.InitialEvents
+	if !t.initial {
+		t.reached = t.read.Version
+	}
+	t.tryLocked(firstRetry)
+}
+
+func (t *takeover) Received(data []byte, last bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.taken {
+		return
+	}
+	t.request.Received(data, last)
+	if last || t.request.cut {
+		t.giveUpLocked()
+	}
+	for len(data) > 0 && t.feed != nil {
+		data = t.followLocked(data)
+	}
+	t.tryLocked(firstRetry)
+}
+
+// followLocked reads up to the end of a frame, and returns the rest.
+func (t *takeover) followLocked(data []byte) (rest []byte) {
+	frame, rest, err := t.splitter.Next(data)
+	if frame == nil && err == nil {
+		return rest
+	}
+	event, err := t.splitter.Encoding.Read(frame)
+	if err != nil || event.Type == watch.Error {
+		t.giveUpLocked()
+		return nil
+	}
+	t.initial = t.initial && !event.EndsInitialEvents()
+	t.reached = 0
+	// Among several objects only a bookmark tells: initial events come in no order, and two events can have one version.
+	if !t.initial && (event.Type == watch.Bookmark || t.read.ByName()) {
+		t.reached, _ = served.VersionOf(event.ResourceVersion)
+		t.feed = t.request.served.Feed(t.read, t.splitter.Encoding) // the last one may have been retired
+	}
+	return rest
+}
+
+func (t *takeover) Failed(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.taken {
+		t.giveUpLocked()
+		t.request.Failed(err)
+	}
+}
+
+func (t *takeover) giveUpLocked() {
+	t.feed = nil
+	t.splitter.Reset()
+	t.stopRetryLocked()
+}
+
+func (t *takeover) stopRetryLocked() {
+	if t.retry != nil {
+		t.retry.Stop()
+	}
+}
+
+func (t *takeover) tryLocked(wait time.Duration) {
+	t.stopRetryLocked()
+	if t.feed == nil || t.reached == 0 || t.splitter.Held() > 0 {
+		return
+	}
+	t.taken = t.feed.Continue(t.request.servedCaller(t.read), t.reached)
+	switch {
+	case t.taken:
+		t.feed = nil
+		t.request.relay.Load().Cancel()
+	case wait <= lastRetry:
+		t.retry = time.AfterFunc(wait, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.tryLocked(2 * wait)
+		})
+	}
+}
