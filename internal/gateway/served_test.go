@@ -1,0 +1,243 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+const (
+	allServices  = "/api/v1/services?fieldSelector="
+	namedSecret  = "/api/v1/namespaces/shop/secrets?fieldSelector=metadata.name%3D"
+	withInitials = "&sendInitialEvents=true&resourceVersionMatch=NotOlderThan"
+	nodeA        = "system:node:a"
+)
+
+// awaitServed waits until the gateway serves so many watches, and the apiservers have none of the node's.
+func (r *rig) awaitServed(store *mockStore, watches int64) {
+	r.t.Helper()
+	eventually(r.t, fmt.Sprint(watches, " served watches"), func() bool { return r.handler.served.Stats().Watches == watches && store.watchesOf(nodeA) == 0 })
+}
+
+func TestWatchesShareAFeedAndGetOnlyTheirOwnObjects(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	r := before(t, store.apiserver())
+	node := r.node()
+	var services, secrets []watchReader
+	for i := range 20 {
+		services, secrets = append(services, node.watch(allServices, firstVersion)), append(secrets, node.watch(fmt.Sprint(namedSecret, i), firstVersion))
+	}
+	r.awaitServed(store, 40)
+	eventually(t, "one feed for each resource", func() bool { return store.watchesOf("") == 2 })
+	if asked := locked(store, func() int { return len(store.asked) }); asked != 40 {
+		t.Errorf("the apiserver has judged %d of 40 watches", asked)
+	}
+	for i := range 20 {
+		store.put("secrets", "other", fmt.Sprint(i), 10)
+		secrets[i].want(t, "MODIFIED", store.put("secrets", "shop", fmt.Sprint(i), 10))
+		version := store.put("services", "shop", "web", i*10000)
+		for _, w := range services {
+			w.want(t, "MODIFIED", version)
+		}
+	}
+	for _, w := range slices.Concat(services, secrets) {
+		w.Close()
+	}
+	r.awaitServed(store, 0)
+	eventually(t, "the watches' room", func() bool { return r.handler.room.FullOfWatches() == 0 && r.handler.watches.open.Load() == 0 })
+}
+
+func TestARefusalHoldsFromTheNextRequest(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	r := before(t, store.apiserver())
+	version := store.put("secrets", "shop", "key", 10)
+	r.node().watch(namedSecret+"key", version)
+	r.node().watch(allServices+withInitials, 0)
+	r.node().call("GET", allServices+"&resourceVersion=0", "").want(t, 200)
+	r.awaitServed(store, 2)
+	store.forbid(nodeA)
+	for _, uri := range []string{
+		fmt.Sprint(namedSecret, "key&watch=true&resourceVersion=", version), allServices + "&resourceVersion=0", allServices + "&watch=true&allowWatchBookmarks=true" + withInitials,
+	} {
+		if body := r.node().call("GET", uri, "").want(t, 403).body; body != "forbidden to "+nodeA+"\n" {
+			t.Errorf("%s is refused with %q", uri, body)
+		}
+	}
+}
+
+func TestReadsAreForwardedIfTheGatewayLacksItsRoles(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	store.forbid("")
+	r := before(t, store.apiserver())
+	first := store.put("services", "shop", "web", 600<<10)
+	if body := r.node().call("GET", allServices, "").want(t, 200).body; len(body) < 600<<10 {
+		t.Errorf("the list has %d bytes", len(body))
+	}
+	plain, initial := r.node().watch(allServices, first), r.node().watch(allServices+withInitials, 0)
+	initial.want(t, "ADDED", first)
+	initial.want(t, "BOOKMARK", first)
+	second := store.put("services", "shop", "web", 10)
+	plain.want(t, "MODIFIED", second)
+	initial.want(t, "MODIFIED", second)
+	plain.Close()
+	initial.Close()
+	eventually(t, "an empty room", func() bool { return r.handler.room.Full() == 0 })
+}
+
+func TestANewGatewayResumesWatchesFromBeforeItsStart(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	store.put("services", "shop", "web", 10)
+	serve, oldest := store.apiserver(), store.version()
+	service, secret := store.put("services", "shop", "web", 10), store.put("secrets", "shop", "changed", 10)
+	r := before(t, serve)
+	node := r.node()
+	services, quiet, changed := node.watch(allServices, service), node.watch(namedSecret+"quiet", oldest), node.watch(namedSecret+"changed", oldest)
+	changed.want(t, "MODIFIED", secret)
+	r.awaitServed(store, 3)
+	late := node.watch(allServices, oldest)
+	late.want(t, "MODIFIED", service)
+	r.awaitServed(store, 4)
+	service = store.put("services", "shop", "web", 10)
+	services.want(t, "MODIFIED", service)
+	late.want(t, "MODIFIED", service)
+	quiet.want(t, "MODIFIED", store.put("secrets", "shop", "quiet", 10))
+	changed.want(t, "MODIFIED", store.put("secrets", "shop", "changed", 10))
+	node.watch(allServices, oldest-1).want(t, "ERROR", 0)
+}
+
+func TestListsShareSnapshotsAndNoneIsStale(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	store.listDelay = 200 * time.Millisecond
+	r := before(t, store.apiserver())
+	const callers = 60
+	var all sync.WaitGroup
+	node := r.node()
+	for i := range callers {
+		all.Go(func() {
+			time.Sleep(time.Duration(i) * 5 * time.Millisecond)
+			written := fmt.Sprintf(`"resourceVersion":"%d"},"fromANewerRelease"`, store.put("services", "shop", fmt.Sprint(i), 3000))
+			if !strings.Contains(node.call("GET", allServices, "").want(t, 200).body, written) {
+				t.Errorf("list %d lacks the write before it", i)
+			}
+		})
+	}
+	all.Wait()
+	if lists := locked(store, func() int { return store.ownLists }); lists > callers/2 || r.handler.served.Stats().Lists == 0 {
+		t.Errorf("%d lists took %d of the gateway's own", callers, lists)
+	}
+	for _, asked := range locked(store, func() []string { return store.asked }) {
+		if !strings.Contains(asked, "labelSelector=") {
+			t.Errorf("the apiserver had to answer %s", asked)
+		}
+	}
+}
+
+func TestAWatchWithInitialEventsGoesOnFromItsSnapshotAndEndsWithABookmark(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	r := before(t, store.apiserver())
+	service, secret := store.put("services", "shop", "web", 200<<10), store.put("secrets", "shop", "key", 10)
+	services, secrets := r.node().watch(allServices+withInitials, 0), r.node().watch(namedSecret+"key"+withInitials, 0)
+	services.want(t, "ADDED", service)
+	services.want(t, "BOOKMARK", secret)
+	secrets.want(t, "ADDED", secret)
+	secrets.want(t, "BOOKMARK", secret)
+	r.awaitServed(store, 2)
+	services.want(t, "MODIFIED", store.put("services", "shop", "web", 10))
+	secret = store.put("secrets", "shop", "key", 10)
+	secrets.want(t, "MODIFIED", secret)
+
+	brief := r.node().watch(namedSecret+"other&timeoutSeconds=2", firstVersion)
+	brief.want(t, "BOOKMARK", secret)
+	brief.want(t, "END", 0)
+}
+
+func TestASlowWatcherDelaysNobodyAndIsEndedAfterAWholeEvent(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	r.options.Memory = 64 << 20
+	r.start(r.apiserver(store.apiserver()))
+	slow, quick := r.node().watch(allServices, firstVersion), r.node().watch(allServices, firstVersion)
+	r.awaitServed(store, 2)
+	for range 120 { // more than the client's window and the log together
+		quick.want(t, "MODIFIED", store.put("services", "shop", "web", 100<<10))
+	}
+	if full := r.handler.room.Full(); full > 0.1 {
+		t.Errorf("the room is %.0f%% full", 100*full)
+	}
+	last := firstVersion
+	for kind, version := slow.next(); kind != "END"; kind, version = slow.next() {
+		last++
+		if kind != "MODIFIED" || version != last {
+			t.Fatalf("the slow watcher gets %s at %d, in place of event %d", kind, version, last)
+		}
+	}
+	if ended := r.handler.served.Stats().SlowWatches; ended != 1 {
+		t.Errorf("%d watches were ended", ended)
+	}
+	r.node().watch(allServices, last).want(t, "MODIFIED", last+1)
+}
+
+func TestServedWatchesOutliveTheirApiservers(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	a, b, c := r.apiserver(store.apiserver()), r.apiserver(store.apiserver()), r.apiserver(store.apiserver())
+	r.start(a, b, c)
+	w := r.node().watch(allServices, firstVersion)
+	r.awaitServed(store, 1)
+	for _, victim := range []*apiserver{a, b} {
+		victim.kill()
+		w.want(t, "MODIFIED", store.put("services", "shop", "web", 10))
+	}
+	c.frozen.Lock()
+	r.await(c, false)
+	version := store.put("services", "shop", "web", 10)
+	c.frozen.Unlock()
+	w.want(t, "MODIFIED", version)
+}
+
+// Watchers leave at random, and resume at either gateway from the last version that they have seen.
+func TestWatchersThatMoveBetweenGatewaysMissNothing(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	gateways := []*rig{before(t, store.apiserver()), before(t, store.apiserver())}
+	paths := map[string]string{"services": allServices, "secrets": namedSecret + "key"}
+	for _, r := range gateways {
+		r.node().watch(namedSecret+"other", firstVersion).Close()
+		r.node().watch(allServices, firstVersion).Close()
+		eventually(t, "the feeds", func() bool { return r.handler.served.Stats().Feeds == 2 })
+	}
+	const changes = 400
+	resourceAt := func(version int) string { return []string{"services", "secrets"}[version%2] }
+	var all sync.WaitGroup
+	for seed := range 12 {
+		all.Go(func() {
+			dice, nodes := rand.New(rand.NewPCG(uint64(seed), 0)), []client{gateways[0].node(), gateways[1].node()}
+			for last := firstVersion - seed%2; last+2 <= firstVersion+changes; {
+				w := nodes[dice.IntN(2)].watch(paths[resourceAt(last)], max(last, firstVersion))
+				for n := dice.IntN(12); n > 0 && last+2 <= firstVersion+changes; n-- {
+					last += 2
+					if kind, version := w.next(); kind != "MODIFIED" || version != last {
+						t.Errorf("watcher %d gets %s at %d, in place of event %d", seed, kind, version, last)
+						return
+					}
+				}
+				w.Close()
+			}
+		})
+	}
+	for i := range changes {
+		store.put(resourceAt(firstVersion+i+1), "shop", "key", i*i%40000)
+		time.Sleep(time.Millisecond)
+	}
+	all.Wait()
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+)
+
+// A mockStore has the objects that mock apiservers list and watch, in JSON.
+type mockStore struct {
+	mu      sync.Mutex
+	changes []mockChange // the one at index i has the version firstVersion+i+1
+	changed chan struct{}
+	// asked has "USER URI" for each request of a caller, and open counts the watches of each user. The gateway's own has no name.
+	asked     []string
+	open      map[string]int
+	ownLists  int
+	forbidden map[string]bool // users
+	listDelay time.Duration
+}
+
+const firstVersion = 100
+
+type mockChange struct{ resource, namespace, name, object string }
+
+func newMockStore() *mockStore {
+	return &mockStore{changed: make(chan struct{}), open: map[string]int{}, forbidden: map[string]bool{}}
+}
+
+func locked[T any](s *mockStore, f func() T) T {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return f()
+}
+
+func (s *mockStore) version() int {
+	return locked(s, func() int { return firstVersion + len(s.changes) })
+}
+
+func (s *mockStore) watchesOf(user string) int { return locked(s, func() int { return s.open[user] }) }
+
+func (s *mockStore) forbid(user string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.forbidden[user] = true
+}
+
+// put changes an object, and returns its version.
+func (s *mockStore) put(resource, namespace, name string, bytes int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	version := firstVersion + len(s.changes) + 1
+	object := fmt.Sprintf(`{"metadata":{"name":%q,"namespace":%q,"resourceVersion":"%d"},"fromANewerRelease":%q}`, name, namespace, version, strings.Repeat("x", bytes))
+	s.changes = append(s.changes, mockChange{resource, namespace, name, object})
+	close(s.changed)
+	s.changed = make(chan struct{})
+	return version
+}
+
+// apiserver serves the store as one whose history begins now.
+func (s *mockStore) apiserver() http.HandlerFunc {
+	oldest := s.version()
+	return func(w http.ResponseWriter, r *http.Request) {
+		user, query := r.Header.Get("X-Remote-User"), r.URL.Query()
+		name, _ := strings.CutPrefix(query.Get("fieldSelector"), "metadata.name=")
+		namespace := apicall.Of(r.Method, r.URL.Path, "").Namespace
+		selects := func(c mockChange) bool {
+			return c.resource == path.Base(r.URL.Path) && cmp.Or(name, c.name) == c.name && cmp.Or(namespace, c.namespace) == c.namespace && !query.Has("labelSelector")
+		}
+		w.Header().Set("Content-Type", "application/json")
+		forbidden := locked(s, func() bool {
+			if user != "" {
+				s.asked = append(s.asked, user+" "+r.RequestURI)
+			} else if name == "" && (!query.Has("watch") || query.Has("sendInitialEvents")) {
+				s.ownLists++
+			}
+			return s.forbidden[user]
+		})
+		switch {
+		case forbidden:
+			http.Error(w, "forbidden to "+user, http.StatusForbidden)
+		case query.Has("watch"):
+			s.watch(w, r, oldest, selects)
+		default:
+			objects, version := s.list(selects)
+			if user == "" && name == "" {
+				time.Sleep(s.listDelay)
+			}
+			fmt.Fprintf(w, `{"metadata":{"resourceVersion":"%d"},"items":[%s]}`, version, strings.Join(objects, ","))
+		}
+	}
+}
+
+func (s *mockStore) list(selects func(mockChange) bool) (objects []string, version int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	latest := map[string]string{}
+	for _, c := range s.changes {
+		if selects(c) {
+			latest[c.namespace+"/"+c.name] = c.object
+		}
+	}
+	return slices.Sorted(maps.Values(latest)), firstVersion + len(s.changes)
+}
+
+func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, selects func(mockChange) bool) {
+	user, query := r.Header.Get("X-Remote-User"), r.URL.Query()
+	count := func(by int) int { s.open[user] += by; return 0 }
+	locked(s, func() int { return count(1) })
+	defer locked(s, func() int { return count(-1) })
+	send := func(kind, object string) { fmt.Fprintf(w, "{\"type\":%q,\"object\":%s}\n", kind, object) }
+	w.(http.Flusher).Flush()
+	after, _ := strconv.Atoi(query.Get("resourceVersion"))
+	if query.Has("sendInitialEvents") {
+		var objects []string
+		objects, after = s.list(selects)
+		for _, object := range objects {
+			send("ADDED", object)
+		}
+		send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d","annotations":{"k8s.io/initial-events-end":"true"}}}`, after))
+	}
+	if after < oldest {
+		send("ERROR", fmt.Sprintf(`{"message":"too old resource version: %d (%d)","code":410}`, after, oldest))
+		return
+	}
+	seconds, _ := strconv.Atoi(cmp.Or(query.Get("timeoutSeconds"), "3600"))
+	timeout := time.After(time.Duration(seconds) * time.Second)
+	for {
+		s.mu.Lock()
+		news, changed := s.changes[min(after-firstVersion, len(s.changes)):], s.changed
+		s.mu.Unlock()
+		for _, c := range news {
+			after++
+			if selects(c) {
+				send("MODIFIED", c.object)
+			}
+		}
+		w.(http.Flusher).Flush()
+		select {
+		case <-changed:
+		case <-timeout:
+			send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d"}}`, after))
+			return
+		case <-r.Context().Done():
+			return
+		}
+	}
+}
+
+// A watchReader reads a watch in JSON.
+type watchReader struct {
+	*bufio.Reader
+	io.Closer
+}
+
+func (c client) watch(path string, after int) watchReader {
+	body := c.open(fmt.Sprintf("%s&watch=true&allowWatchBookmarks=true&resourceVersion=%d", path, after))
+	return watchReader{bufio.NewReader(body), body}
+}
+
+// next returns an event's type and version, or "END" at a clean end between events, or else the error.
+func (w watchReader) next() (kind string, version int) {
+	line, err := w.ReadBytes('\n')
+	if err == io.EOF && len(line) == 0 { //nolint:errorlint // as readers return it
+		return "END", 0
+	}
+	var event struct {
+		Type   string
+		Object struct {
+			Metadata struct {
+				ResourceVersion int `json:",string"`
+			}
+		}
+	}
+	if err = cmp.Or(err, json.Unmarshal(line, &event)); err != nil {
+		return err.Error(), 0
+	}
+	return event.Type, event.Object.Metadata.ResourceVersion
+}
+
+func (w watchReader) want(t testing.TB, kind string, version int) {
+	t.Helper()
+	gotKind, gotVersion := w.next()
+	if gotKind != kind || gotVersion != version {
+		t.Fatalf("the watch brings %s at %d, not %s at %d", gotKind, gotVersion, kind, version)
+	}
+}
