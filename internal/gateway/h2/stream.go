@@ -80,11 +80,12 @@ func (s *handler) serve(r *http.Request) {
 
 // resumeLocked lets a stream go on with whatever it has waited for.
 func (s *Stream) resumeLocked() {
-	if s.handler != nil {
+	switch {
+	case s.handler != nil:
 		s.handler.changed.Broadcast()
-	} else if len(s.unsent) > 0 {
+	case len(s.unsent) > 0:
 		s.unsent = s.sendLocked(s.unsent)
-	} else if s.offering {
+	case s.offering:
 		s.offering = false
 		s.conn.due = append(s.conn.due, notice{stream: s})
 	}

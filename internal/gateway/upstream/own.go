@@ -39,7 +39,7 @@ func (e *StatusError) Error() string {
 
 // Open sends a GET as the kubeconfig's user, and returns the body of a success.
 func (s *Server) Open(ctx context.Context, path string) (io.ReadCloser, error) {
-	response, err := s.Get(ctx, path, "application/json", "identity") //nolint:bodyclose // the caller closes it. No gzip, which spares the apiserver's cores
+	response, err := s.Get(ctx, path, "application/json", "identity") // which spares the apiserver's cores
 	if err != nil {
 		return nil, err
 	}
