@@ -1,15 +1,21 @@
 # Needs only Go and make. `make test-all` also needs the C compiler that Go's race detector uses.
 
-MODULES := . $(patsubst %/go.mod,%,$(wildcard conformance/go.mod conformance/*/go.mod))
+MODULES := . conformance conformance/kubernetes
+# Releases are built with this Go, whose TLS takes ML-DSA keys. conformance/newest needs it too. The go command downloads it.
+# deploy/Containerfile names the same release. `make build` and `make test` use the installed Go.
+RELEASE_GO := go1.27.5
+NEWEST := cd conformance/newest && export GOTOOLCHAIN=$(RELEASE_GO) &&
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 LINT_VERSION := v2.15.0
 LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
+# The linter reads no later Go than the one that has built it.
+NEWEST_LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)-$(RELEASE_GO)/golangci-lint
 
-# $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
+# $(call each,COMMAND) runs COMMAND in each of the MODULES, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-all test-programs test-conformance test-operate test-simulations test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
+.PHONY: build compare peak test test-all test-programs newest-programs test-conformance test-operate test-simulations test-packages test-kubernetes test-newest test-faults test-long test-machines test-promise vet lint lint-newest cross dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -38,11 +44,15 @@ test:
 	cd conformance && $(TEST) ./differential && $(TEST) ./faults -run EverythingIsKilled
 
 # Its parts starve each other if they share cores. .ci/run has them side by side on cores of their own.
-test-all: test-programs test-simulations test-packages test-kubernetes test-faults test-conformance test-operate
+test-all: test-programs test-simulations test-packages test-kubernetes test-newest test-faults test-conformance test-operate
 
 # Builds what the conformance tests run, which they would otherwise do beside each other's clusters.
 test-programs:
 	cd conformance && $(TEST) ./harness
+
+# The same for test-newest, whose programs are built with the RELEASE_GO.
+newest-programs:
+	$(NEWEST) $(TEST) -run MLDSA . example.com/keyspace.git/internal/gateway/objects
 
 # Several packages run at once, so each has fewer clusters than there are cores.
 test-conformance:
@@ -61,6 +71,10 @@ test-packages:
 
 test-kubernetes:
 	cd conformance/kubernetes && $(TEST) -race ./...
+
+# The storage suite and the gateway's comparisons, with the libraries of Kubernetes 1.38.
+test-newest:
+	$(NEWEST) $(TEST) . example.com/keyspace.git/internal/gateway/objects
 
 test-faults:
 	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
@@ -86,12 +100,17 @@ test-promise:
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)
+	@$(NEWEST) go vet ./...
 	@FIT=1 internal/testkit/simulation/sabotage.sh && FIT=1 conformance/faults/sabotage.sh
 
-lint: $(LINT)
-	@$(call each,$(LINT) run ./...)
+lint: $(LINT) lint-newest
+	@$(call each,$(LINT) run --allow-parallel-runners ./...)
 
-$(LINT):
+lint-newest: $(NEWEST_LINT)
+	@$(NEWEST) $(NEWEST_LINT) run --allow-parallel-runners ./...
+
+$(NEWEST_LINT): export GOTOOLCHAIN = $(RELEASE_GO)
+$(LINT) $(NEWEST_LINT):
 	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
 
 cross:
@@ -103,7 +122,7 @@ dist: $(PLATFORMS:%=dist/%)
 dist/%: NAME = keyspace-$(VERSION)-$*
 dist/%:
 	mkdir -p dist/$(NAME)
-	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
+	GOTOOLCHAIN=$(RELEASE_GO) CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
 		go build -trimpath -ldflags '-X example.com/keyspace.git/internal/host/build.release=$(VERSION)' -o dist/$(NAME)/ ./cmd/...
 	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)

@@ -1,4 +1,4 @@
-package kubernetes
+package storagesuite
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
+	"k8s.io/apimachinery/pkg/util/wait"
 	"k8s.io/apiserver/pkg/apis/example"
 	examplev1 "k8s.io/apiserver/pkg/apis/example/v1"
 	"k8s.io/apiserver/pkg/storage"
@@ -25,26 +26,42 @@ import (
 	"k8s.io/utils/clock"
 )
 
+// PodsPrefix comes before the keys of the Pods.
+const PodsPrefix = "/pods/"
+
 // storedPrefix is what the rig's transformer puts before every value.
 const storedPrefix = "test!"
 
 var (
-	podResource  = schema.GroupResource{Resource: "pods"}
+	// Pods is the resource that the suite stores, under PodsPrefix.
+	Pods         = schema.GroupResource{Resource: "pods"}
 	errScrambled = errors.New("bits flipped")
 )
 
-// A rig is kube-apiserver's etcd3 store on our endpoints, with the hooks that the suite asks for.
-type rig struct {
+// A Store is what etcd3.New returns.
+type Store interface {
 	storage.Interface
-	client      *etcdkube.Client
-	reads       *suite.KVRecorder
-	lists       *suite.KubernetesRecorder
-	prefix      *suite.PrefixTransformer
-	transformer swappableTransformer
-	codec       breakableCodec
+	Close()
 }
 
-func newRig(t *testing.T, endpoints []string) *rig {
+// NewStore calls etcd3.New, whose arguments differ between releases.
+type NewStore func(*etcdkube.Client, etcd3.Compactor, runtime.Codec, value.Transformer, etcd3.LeaseManagerConfig) (Store, error)
+
+// A Rig is kube-apiserver's etcd3 store on our endpoints, with the hooks that the suite asks for.
+type Rig struct {
+	storage.Interface
+	Striped     bool // is the shard
+	Client      *etcdkube.Client
+	reads       *suite.KVRecorder
+	Lists       *suite.KubernetesRecorder
+	prefix      *suite.PrefixTransformer
+	transformer swappableTransformer
+	Codec       runtime.Codec
+	breakable   breakableCodec
+}
+
+// newRig empties the pods' keys.
+func newRig(t *testing.T, endpoints []string, newStore NewStore) *Rig {
 	dial := func() *etcdkube.Client {
 		client, err := etcdkube.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
 		must(t, err)
@@ -55,64 +72,72 @@ func newRig(t *testing.T, endpoints []string) *rig {
 	_, err := client.Delete(t.Context(), "/pods", clientv3.WithPrefix())
 	must(t, err)
 
-	r := &rig{client: client, prefix: suite.NewPrefixTransformer([]byte(storedPrefix), false)}
-	r.lists = suite.NewKubernetesRecorder(client.Kubernetes)
-	r.reads = suite.NewKVRecorder(client.KV, r.lists)
-	client.KV, client.Kubernetes = r.reads, r.lists
+	r := &Rig{Client: client, prefix: suite.NewPrefixTransformer([]byte(storedPrefix), false)}
+	r.Lists = suite.NewKubernetesRecorder(client.Kubernetes)
+	r.reads = suite.NewKVRecorder(client.KV, r.Lists)
+	client.KV, client.Kubernetes = r.reads, r.Lists
 	r.transformer.swap(r.prefix)
 
 	scheme := runtime.NewScheme()
 	metav1.AddToGroupVersion(scheme, metav1.SchemeGroupVersion)
 	must(t, errors.Join(example.AddToScheme(scheme), examplev1.AddToScheme(scheme)))
-	r.codec.Codec = apitesting.TestCodec(serializer.NewCodecFactory(scheme), examplev1.SchemeGroupVersion)
+	r.Codec = &r.breakable
+	r.breakable.Codec = apitesting.TestCodec(serializer.NewCodecFactory(scheme), examplev1.SchemeGroupVersion)
 
 	compactor := etcd3.NewCompactor(dial().Client, 0, clock.RealClock{}, nil) // its reads are not recorded
 	t.Cleanup(compactor.Stop)
 	leases := etcd3.NewDefaultLeaseManagerConfig()
 	leases.ReuseDurationSeconds = 1
-	versioner := storage.APIObjectVersioner{}
-	store, err := etcd3.New(client, compactor, &r.codec,
-		func() runtime.Object { return &example.Pod{} }, func() runtime.Object { return &example.PodList{} },
-		"", "/pods/", podResource, &r.transformer, leases, etcd3.NewDefaultDecoder(&r.codec, versioner), versioner)
+	store, err := newStore(client, compactor, r.Codec, &r.transformer, leases)
 	must(t, err)
 	t.Cleanup(store.Close)
 	r.Interface = store
 	return r
 }
 
-func (r *rig) UpdatePrefixTransformer(modify suite.PrefixTransformerModifier) (restore func()) {
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// UnderlyingStorage is the rig itself, since it has no cache.
+func (r *Rig) UnderlyingStorage() storage.Interface { return r.Interface }
+
+func (r *Rig) UpdatePrefixTransformer(modify suite.PrefixTransformerModifier) (restore func()) {
 	prefix := *r.prefix
 	return r.transformer.swap(modify(&prefix))
 }
 
-func (r *rig) UpdateTransformer(modify suite.TransformerModifier) (restore func()) {
+func (r *Rig) UpdateTransformer(modify suite.TransformerModifier) (restore func()) {
 	return r.transformer.swap(modify(*r.transformer.current.Load()))
 }
 
-func (r *rig) increaseRevision(ctx context.Context, t *testing.T) int64 {
-	response, err := r.client.Put(ctx, "elsewhere", "")
+func (r *Rig) IncreaseRevision(ctx context.Context, t *testing.T) int64 {
+	response, err := r.Client.Put(ctx, "elsewhere", "")
 	must(t, err)
 	return response.Header.Revision
 }
 
-// compact does what an apiserver's compactor does, and waits until the store has heard of it.
-func (r *rig) compact(ctx context.Context, t *testing.T, resourceVersion string) {
+// Compact does what an apiserver's compactor does, and waits until the store has heard of it.
+func (r *Rig) Compact(ctx context.Context, t *testing.T, resourceVersion string) {
 	revision, err := strconv.ParseInt(resourceVersion, 10, 64)
 	must(t, err)
-	_, err = r.client.Put(ctx, "compact_rev_key", resourceVersion)
+	_, err = r.Client.Put(ctx, "compact_rev_key", resourceVersion)
 	must(t, err)
-	_, err = r.client.Compact(ctx, revision)
+	_, err = r.Client.Compact(ctx, revision)
 	must(t, err)
-	eventually(t, 30*time.Second, "the store to see the compaction", func() bool { return r.CompactRevision() == revision })
+	must(t, wait.PollUntilContextTimeout(ctx, 50*time.Millisecond, 30*time.Second, true, func(context.Context) (bool, error) { return r.CompactRevision() == revision, nil }))
 }
 
-func (r *rig) checkStored(ctx context.Context, t *testing.T, key string) {
-	response, err := r.client.KV.Get(ctx, key)
+func (r *Rig) checkStored(ctx context.Context, t *testing.T, key string) {
+	response, err := r.Client.KV.Get(ctx, key)
 	must(t, err)
 	if len(response.Kvs) != 1 {
 		t.Fatalf("%s is not stored", key)
 	}
-	object, err := runtime.Decode(&r.codec, response.Kvs[0].Value[len(storedPrefix):])
+	object, err := runtime.Decode(r.Codec, response.Kvs[0].Value[len(storedPrefix):])
 	must(t, err)
 	if version := object.(*example.Pod).ResourceVersion; version != "" {
 		t.Errorf("%s is stored with resource version %s", key, version)
@@ -120,7 +145,7 @@ func (r *rig) checkStored(ctx context.Context, t *testing.T, key string) {
 }
 
 // checkCalls expects a filtered list to have doubled its page size until it had seen so many objects.
-func (r *rig) checkCalls(t *testing.T, pageSize, objects uint64) {
+func (r *Rig) checkCalls(t *testing.T, pageSize, objects uint64) {
 	calls := uint64(1)
 	for seen := uint64(1); pageSize > 0 && seen < objects; calls++ {
 		pageSize = min(2*pageSize, 10000)
@@ -134,8 +159,8 @@ func (r *rig) checkCalls(t *testing.T, pageSize, objects uint64) {
 	}
 }
 
-func (r *rig) keys(ctx context.Context) (keys []string, err error) {
-	response, err := r.client.KV.Get(ctx, "/pods/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+func (r *Rig) keys(ctx context.Context) (keys []string, err error) {
+	response, err := r.Client.KV.Get(ctx, PodsPrefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
 		return nil, err
 	}
