@@ -108,13 +108,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		q.serveOnePage(call)
 		return nil
 	}
-	q.serveRead(call, q.pool(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
-		c, err := q.collectPage(ctx, room)
-		if q.op.Revision <= 0 && outcomeOf(err).code == shardapi.Compacted {
-			err = errStartAgain // the client asked for the current revision, so it must not hear that one was compacted
-		}
-		return response{parts: append([][]byte{q.summary(c.totals)}, c.kvs...)}, err
-	})
+	q.serveList(call)
 	return nil
 }
 

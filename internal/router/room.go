@@ -86,18 +86,24 @@ func (r *room) leave() {
 func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
 		c.serveInTurn(call, func(ctx context.Context) (response, error) { return c.readInRoom(ctx, call, pool, nil, 0, read) })
-	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
-		c.shard.readers.begin(who)
-		pool.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
-			var r response
-			if err == nil {
-				c.left = time.Now()
-				r, err = c.readInRoom(call.Context(), call, pool, pass, expected, read)
-			}
-			c.shard.readers.end(who)
-			c.answer(call, r, err)
-		})
+	} else if c.startServing(call) {
+		c.readWhenThereIsRoom(call, pool, expected, read)
 	}
+}
+
+// readWhenThereIsRoom answers a call for which startServing has been called.
+func (c claim) readWhenThereIsRoom(call *rpc.Call, pool *readroom.Pool, expected int, read func(context.Context, *room) (response, error)) {
+	who := reader{conn: call.Peer().ID}
+	c.shard.readers.begin(who)
+	pool.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
+		var r response
+		if err == nil {
+			c.left = time.Now()
+			r, err = c.readInRoom(call.Context(), call, pool, pass, expected, read)
+		}
+		c.shard.readers.end(who)
+		c.answer(call, r, err)
+	})
 }
 
 // serveInTurn is serve for a small read. Only so many run at once,

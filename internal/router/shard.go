@@ -67,6 +67,7 @@ type shard struct {
 	flowPages [256]chan struct{} // the same for each flow, by its hash
 	lists     *readroom.Pool
 	nextPages nextPages
+	listTries *readroom.Pool // counts the lists that are being tried as small reads
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
@@ -101,7 +102,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	s.nextPages = nextPages{byRequest: map[string]*nextPage{}, spareBytes: int(r.historyBytes)}
-	s.writeReplies = readroom.NewPool(writeReplyBytes)
+	s.writeReplies, s.listTries = readroom.NewPool(writeReplyBytes), readroom.NewPool(cap(s.pageReads))
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
@@ -198,7 +199,7 @@ func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.R
 			patience = admission.MaxWait
 		}
 		tooLong := time.After(patience)
-		for _, tokens := range []chan struct{}{s.flowPages[int(flow)&(len(s.flowPages)-1)], s.pageReads} {
+		for _, tokens := range []chan struct{}{s.pageTurnsOf(flow), s.pageReads} {
 			select {
 			case tokens <- struct{}{}:
 				defer func() { <-tokens }()
@@ -215,6 +216,10 @@ func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.R
 		return s.client.Borrow(ctx, read)
 	}
 	return reply, buffer
+}
+
+func (s *shard) pageTurnsOf(flow admission.Flow) chan struct{} {
+	return s.flowPages[int(flow)&(len(s.flowPages)-1)]
 }
 
 // housekeeping is the ticket of a write that Keyspace makes for itself.

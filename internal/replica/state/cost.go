@@ -74,6 +74,18 @@ func (x *execution) declines() bool {
 	return work > CheapReadWork
 }
 
+// declinesWideRange ends a list that was sent as a small read, in the hope that it has few keys, unless it has.
+func (x *execution) declinesWideRange(op *etcdwire.Op) bool {
+	if x.mostWork == 0 || !x.pricesValues || len(op.End) == 0 || op.CountOnly || op.Limit == 1 {
+		return false
+	}
+	work := x.replyWork(op)
+	if work > CheapReadWork {
+		x.work, x.gaveUp = work, shardapi.Underpriced
+	}
+	return work > CheapReadWork
+}
+
 // scanWork returns the work of the ranges that are gone through whole, whatever their limits, and of the values that are compared.
 func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 	scan := func(key, end []byte) {

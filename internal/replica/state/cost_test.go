@@ -97,8 +97,11 @@ func TestACheapReadGivesUpRatherThanScan(t *testing.T) {
 	first.Limit, newest.Limit, newest.SortTarget, newest.SortOrder = 1, 1, pb.RangeRequest_MOD, pb.RangeRequest_DESCEND
 	past.Limit, past.Revision = 1, 1
 	large := &pb.RangeRequest{Key: []byte("/registry/leases/b/large")}
+	few := tenantRange("a")
+	few.Limit = 10
 	for request, want := range map[*pb.RangeRequest]shardapi.Code{
 		first: shardapi.OK, none: shardapi.OK, newest: shardapi.Underpriced, past: shardapi.Underpriced, large: shardapi.Underpriced,
+		tenantRange("a"): shardapi.Underpriced, few: shardapi.OK,
 	} {
 		if reply := s.ReadFor(Asker{MostWork: CheapReadWork, PricesValues: true}, shardapi.OpRange, encode(request), nil); reply.Code != want {
 			t.Errorf("%v got code %d", request, reply.Code)

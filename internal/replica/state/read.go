@@ -262,7 +262,7 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 			return code
 		}
 	}
-	if x.declines() {
+	if x.declines() || x.declinesWideRange(request) {
 		return shardapi.Underpriced
 	}
 	if !request.InKeyOrder() && x.tooLarge() {

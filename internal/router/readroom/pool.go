@@ -131,6 +131,13 @@ func (pass *Pass) SendsTo(conn uint64) {
 	pass.conn = conn
 }
 
+// Full reports whether a read that entered now might have to wait.
+func (pool *Pool) Full() bool {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	return pool.held >= pool.capacity
+}
+
 // Empty returns a pass that holds nothing yet.
 func (pool *Pool) Empty(t admission.Ticket) *Pass {
 	return &Pass{pool: pool, ticket: t, wake: make(chan error, 1)}

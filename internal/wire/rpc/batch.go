@@ -39,7 +39,7 @@ func (t *transport) uncork() (backlog bool) {
 	t.afterRead, t.in.putOff = t.in.putOff[:0], t.afterRead
 	t.corked.Store(false)
 	backlog = t.budget != nil && t.backloggedLocked()
-	claimed := t.out != nil && t.turns.first == nil && t.pulls.first == nil && !t.awaitsPollLocked() && t.claimLocked()
+	claimed := t.out != nil && t.turns.empty() && t.pulls.first == nil && !t.awaitsPollLocked() && t.claimLocked()
 	t.unlock()
 	if p := t.in.polledBy; p != nil {
 		p.postpone(t.in.putOff)

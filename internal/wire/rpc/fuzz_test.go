@@ -48,7 +48,7 @@ func play(t *testing.T, end *transport, c *tape, finish func()) {
 	})
 	end.mu.Lock()
 	defer end.unlock()
-	if end.streams.count != 0 || end.turns.first != nil || end.unsentBytes != 0 || end.heldBytes != 0 {
+	if end.streams.count != 0 || !end.turns.empty() || end.unsentBytes != 0 || end.heldBytes != 0 {
 		t.Errorf("left %d streams, %d unsent bytes and %d held", end.streams.count, end.unsentBytes, end.heldBytes)
 	}
 	for reader := newScript(nil, &c.output); ; {

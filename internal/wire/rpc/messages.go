@@ -65,9 +65,10 @@ type stream struct {
 	unackedBytes, inboxBytes int
 
 	// The message being sent, from parts[sentParts] on.
-	parts       [][]byte
-	sentParts   int
-	unsentBytes int
+	parts        [][]byte
+	sentParts    int
+	unsentBytes  int
+	shortMessage bool // it fits one frame
 	// sendCredit is the window less the peer's initial one, which may change.
 	sendCredit int
 
@@ -234,6 +235,7 @@ func (s *stream) queueLocked(size int, parts ...[]byte) {
 
 func (s *stream) queueDataLocked(size int, parts [][]byte) {
 	s.parts, s.sentParts, s.unsentBytes = parts, 0, size
+	s.shortMessage = size <= maxFrameBytes
 	s.t.unsentBytes += s.unsentBytes
 	s.awaitTurnLocked()
 }

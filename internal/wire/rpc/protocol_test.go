@@ -87,6 +87,33 @@ func TestSmallReplyOvertakesALargeOne(t *testing.T) {
 	c.expectReply(1, large)
 }
 
+func TestSmallReplyWaitsForNoRoundOfManyLargeOnes(t *testing.T) {
+	const largeReplies, smallID = 50, 2*50 + 1
+	server := startPlainServer(t)
+	c := dialRaw(t, server.address)
+	c.setWindow(maxWindow)
+	large := randomBytes(1, 4*defaultWindow)
+	for i := range uint32(largeReplies) {
+		c.call(2*i+1, methodHold, nil)
+		await(t, server.held).ReplyOwned([][]byte{large}, nil)
+	}
+	received := func() (bytes int) {
+		for _, data := range c.data {
+			bytes += len(data)
+		}
+		return bytes
+	}
+	for received() < defaultWindow {
+		readUntil[*http2.DataFrame](c, nil)
+	}
+	c.call(smallID, methodEcho, []byte("small"))
+	do(c.WriteWindowUpdate(0, 1<<30))
+	c.expectReply(smallID, []byte("small"))
+	if ahead := received() - defaultWindow; ahead > 2*maxFrameBytes {
+		t.Errorf("the small reply waited for %d bytes", ahead)
+	}
+}
+
 var badRequests = []struct {
 	name string
 	send func(*script)

@@ -58,7 +58,7 @@ func (t *transport) setPoller(p *poller) {
 
 // awaitsPollLocked reports whether the output is left for the next poll.
 func (t *transport) awaitsPollLocked() bool {
-	return t.polled && t.outBytesLocked() < freeOutputBytes && t.turns.first == nil && t.pulls.first == nil
+	return t.polled && t.outBytesLocked() < freeOutputBytes && t.turns.empty() && t.pulls.first == nil
 }
 
 // flush writes what has waited for a poll.

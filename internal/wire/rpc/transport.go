@@ -107,9 +107,8 @@ type transport struct {
 	writingBytes int
 	encoder      *hpack.Encoder
 	// tableVersion counts, from 1, the changes to the encoder's table.
-	tableVersion uint64
-	// turns holds the streams that have unsent bytes and room in their own window.
-	turns         ring
+	tableVersion  uint64
+	turns         turns
 	unsentBytes   int
 	sentDataBytes int64 // ever
 	// pulls holds the detached streams that want a turn and have room for one.
@@ -153,7 +152,7 @@ func (t *transport) greetLocked(settings ...http2.Setting) {
 // it starts the writer and runs the callbacks that fell due.
 func (t *transport) unlock() {
 	t.accountOutputLocked()
-	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0 || t.mayPullLocked()
+	pending := t.out != nil || !t.turns.empty() && t.sendWindow > 0 || t.mayPullLocked()
 	start := pending && !t.writing && !t.corked.Load() && !t.awaitsPollLocked()
 	if start {
 		t.writing = true

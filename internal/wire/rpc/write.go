@@ -112,7 +112,7 @@ func (t *transport) send(b []byte, wait bool) {
 func (t *transport) writeOnce(deadline time.Time) bool {
 	t.mu.Lock()
 	t.pacer.CountModest(t.outBytesLocked())
-	if t.turns.first != nil && t.mayPullLocked() {
+	if !t.turns.empty() && t.mayPullLocked() {
 		t.pullFirst = !t.pullFirst // so that neither kind can keep the connection's window from the other
 	}
 	if t.pullFirst {
@@ -140,36 +140,4 @@ func (t *transport) writeOnce(deadline time.Time) bool {
 		frameBuffers.Put(out)
 	}
 	return true
-}
-
-// takeTurnsLocked lets the queued streams add a frame each, round and round.
-func (t *transport) takeTurnsLocked() {
-	for room := t.outputLimitLocked(t.pacer.Burst(turnBytes)); room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
-		s := t.turns.first
-		t.turns.remove(s)
-		room -= s.takeTurnLocked()
-	}
-}
-
-// ring is a first-in, first-out queue of streams, linked through the streams.
-type ring struct{ first *stream }
-
-func (r *ring) push(s *stream) {
-	if r.first == nil {
-		r.first, s.next, s.prev = s, s, s
-		return
-	}
-	s.next, s.prev = r.first, r.first.prev
-	s.prev.next, s.next.prev = s, s
-}
-
-func (r *ring) remove(s *stream) {
-	switch {
-	case s.next == s:
-		r.first = nil
-	case r.first == s:
-		r.first = s.next
-	}
-	s.prev.next, s.next.prev = s.next, s.prev
-	s.next, s.prev = nil, nil
 }
