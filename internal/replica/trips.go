@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -40,4 +41,18 @@ func (c *core) measureTripsLocked(n *consensus.Node, now time.Duration) {
 		}
 		return 0
 	})
+}
+
+// linkQueueLocked returns how long the log waits in the network on its quickest way to a peer.
+func (c *core) linkQueueLocked() time.Duration {
+	var delays []time.Duration
+	for _, p := range c.peers {
+		if p.conn != nil {
+			delays = append(delays, p.conn.QueueDelay())
+		}
+	}
+	if len(delays) == 0 {
+		return 0
+	}
+	return slices.Min(delays)
 }

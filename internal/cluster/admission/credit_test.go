@@ -203,6 +203,17 @@ func TestRenewalsKeepTheirRateWhenTheDiskSlows(t *testing.T) {
 	}
 }
 
+// The model's apply loop stands for a link that carries 20 MB a second to each follower. The leader takes so long a wait for a slow disk's.
+func TestAFloodOfSwapsOnAFullLinkLeavesRenewalsAShortQueue(t *testing.T) {
+	eachSeed(t, 3*ms, ms/5, 20_000, func(t *testing.T, p *pipeline) {
+		p.reserved = true
+		p.credit.LinkQueue = func() time.Duration { return max(p.appliedAt-p.now, 0) }
+		p.credit.WaitsForDisk(true)
+		p.run(time.Second)
+		p.expect(t, "in the flood", 20*time.Second, 0.95, 20*ms)
+	})
+}
+
 func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
 	eachSeed(t, 15*ms, 2*ms, 20_000, func(t *testing.T, p *pipeline) {
 		p.starved = 100 * ms

@@ -41,6 +41,9 @@ var Crowded = shardapi.Reply{Code: shardapi.Refused, RetryAfter: 100 * time.Mill
 
 // A Proposer is a replica's queue of writes.
 type Proposer struct {
+	// LinkQueue is admission.Credit's. Set it before the first SetRole.
+	LinkQueue func() time.Duration
+
 	policy  *topology.ClassPolicy
 	stripes int // of its shard, or 1
 	term    uint64

@@ -250,6 +250,14 @@ func (c *Conn) SteadyTrip() time.Duration {
 	return c.quick.SteadyTrip()
 }
 
+// QueueDelay is quick.Socket's, or 0.
+func (c *Conn) QueueDelay() time.Duration {
+	if c.quick == nil {
+		return 0
+	}
+	return c.quick.QueueDelay()
+}
+
 // SilentFor returns how long Receive has been waiting for the peer's next bytes, or 0 if it is not.
 func (c *Conn) SilentFor() time.Duration {
 	if since := c.intake.waitingSince.Load(); since != 0 {

@@ -27,3 +27,13 @@ func (s *Socket) SteadyTrip() time.Duration {
 	info := s.tcpInfo()
 	return time.Duration(max(info.Rtt-min(2*info.Rttvar, info.Rtt), min(info.Min_rtt, info.Rtt))) * time.Microsecond
 }
+
+// QueueDelay returns about how long a byte that was written now would wait behind others, in this socket and in the network.
+func (s *Socket) QueueDelay() time.Duration {
+	info := s.tcpInfo()
+	inNetwork := time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	if info.Delivery_rate == 0 {
+		return inNetwork
+	}
+	return inNetwork + time.Duration(info.Notsent_bytes)*time.Second/time.Duration(info.Delivery_rate)
+}
