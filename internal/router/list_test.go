@@ -31,13 +31,13 @@ func TestANarrowListPassesTheWideOnesOfItsFlow(t *testing.T) {
 	}
 	var wide []<-chan error
 	for i := range maxPageReads {
-		if wide = append(wide, list("/dns/zone/all")); i < maxPageReads/2 {
+		if wide = append(wide, list("/dns/org/example/all")); i < maxPageReads/2 {
 			<-paging
 		}
 	}
 
 	select {
-	case err := <-list("/dns/zone/host"):
+	case err := <-list("/dns/org/example/host"):
 		must(t, err)
 	case <-time.After(time.Minute):
 		t.Error("the narrow list waits for the wide ones")
