@@ -29,6 +29,8 @@ const (
 	headerTimeout   = 30 * time.Second
 	mostHeaderBytes = 64 << 10
 	acceptRest      = 50 * time.Millisecond
+	// unsentBytes bounds the events and lists that wait in a node's socket, before the answer to its Lease.
+	unsentBytes = 32 << 10
 
 	// ConnectionBytes is about the most that a connection holds beside its requests.
 	ConnectionBytes = 128 << 10
@@ -164,6 +166,7 @@ func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 		two.Closed()
 		return
 	}
+	peer.socket.LimitUnsent(unsentBytes)
 	context.AfterFunc(peer.Leaving, two.GoAway)
 }
 

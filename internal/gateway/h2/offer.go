@@ -1,5 +1,7 @@
 package h2
 
+import "example.com/keyspace.git/internal/gateway/poll"
+
 // Hand gives the rest of an answer to another taker, which gets no Arrived. The present one is released.
 // It reports false, and changes nothing, if the stream has ended or still holds bytes that Write was given.
 func (s *Stream) Hand(to Taker) bool {
@@ -27,3 +29,6 @@ func (s *Stream) Offer(data []byte) (taken int) {
 	s.offering = len(rest) > 0
 	return len(data) - len(rest)
 }
+
+// Socket returns that of the stream's connection.
+func (s *Stream) Socket() *poll.Socket { return s.conn.socket }

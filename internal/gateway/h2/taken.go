@@ -61,6 +61,9 @@ type notice struct {
 	sent                    int
 }
 
+// A connection keeps room for fewNotices. A node makes many more only when it opens all its watches.
+const fewNotices = 8
+
 // announceLocked makes the arrivals due. They wait for the end of a turn: a request that a bad link has held up is followed
 // by its reset, and nothing should be done for it.
 func (c *Conn) announceLocked() {
@@ -71,6 +74,9 @@ func (c *Conn) announceLocked() {
 	}
 	clear(c.arrivals)
 	c.arrivals = c.arrivals[:0]
+	if cap(c.arrivals) > fewNotices {
+		c.arrivals = nil
+	}
 }
 
 func (c *Conn) unlock() {
@@ -78,6 +84,9 @@ func (c *Conn) unlock() {
 	due := append(few[:0], c.due...)
 	clear(c.due)
 	c.due = c.due[:0]
+	if cap(c.due) > fewNotices {
+		c.due = nil
+	}
 	for i := range due {
 		if due[i].taker == nil {
 			due[i].taker = due[i].stream.taker

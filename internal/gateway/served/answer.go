@@ -16,7 +16,7 @@ import (
 
 const (
 	// answerBytes covers an answer, its stream and its timers.
-	answerBytes   = 1 << 10
+	answerBytes   = 1280
 	bookmarkEvery = time.Minute
 	// A caller that takes less of a snapshot in bookmarkEvery is cut off, since it keeps all of that in memory.
 	leastProgress = 256 << 10
@@ -179,7 +179,7 @@ func (a *Answer) Gone() { a.tell(gone) }
 func (a *Answer) Released() { a.tell(streamEnd) }
 
 // turn acts on the news, and sends what the caller is ready for.
-func (a *Answer) turn() {
+func (a *Answer) turn() (sent int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	news := a.news.Swap(0)
@@ -196,8 +196,9 @@ func (a *Answer) turn() {
 			a.bookmarkDue = a.bookmarks
 			a.timer.Reset(a.untilTick())
 		}
-		a.send()
+		return a.send()
 	}
+	return 0
 }
 
 func (a *Answer) snapshotStalled() bool {
@@ -206,15 +207,15 @@ func (a *Answer) snapshotStalled() bool {
 	return a.snapshot != nil && progress < leastProgress && time.Since(a.began) >= bookmarkEvery
 }
 
-func (a *Answer) send() {
-	for allowance := turnBytes; len(a.rest) > 0 || a.takeNext(); {
-		if allowance == 0 {
+func (a *Answer) send() (sent int) {
+	for len(a.rest) > 0 || a.takeNext() {
+		if sent == turnBytes {
 			a.Wake()
 			break
 		}
-		offered := min(len(a.rest), allowance)
+		offered := min(len(a.rest), turnBytes-sent)
 		taken := a.stream.Offer(a.rest[:offered])
-		a.rest, allowance, a.midFrame = a.rest[taken:], allowance-taken, a.midFrame || taken > 0
+		a.rest, sent, a.midFrame = a.rest[taken:], sent+taken, a.midFrame || taken > 0
 		if taken < offered {
 			a.endIfStuck()
 			break
@@ -223,6 +224,7 @@ func (a *Answer) send() {
 	if !a.finished {
 		a.stream.Flush()
 	}
+	return sent
 }
 
 // takeNext finds what follows the part that has been sent, and ends the answer if that is nothing ever again.

@@ -7,24 +7,52 @@ import (
 	"time"
 )
 
-// A sender gives answers their turns, in the order in which they were woken. It uses at most half of the cores, so that
-// a change which goes to every node leaves the rest to the Leases, and no Lease waits behind thousands of goroutines.
-type sender struct {
-	mu          sync.Mutex
-	filled      sync.Cond
-	first, last *Answer
-	stopped     bool
-}
-
 const (
 	// On a single core, a worker sleeps for restFor after each workFor. Go looks at the network only when a core has nothing else to run.
 	workFor, restFor = time.Millisecond, 50 * time.Microsecond
+	// A full link is looked at again after this long.
+	linkWait = 250 * time.Microsecond
 	// turnBytes is how much one answer sends before the next has its turn.
 	turnBytes = 64 << 10
 )
 
+// A sender gives answers their turns. It uses at most half of the cores, and keeps the link's queue short.
+// So a change that goes to every node leaves room for the Leases, and none of them waits behind thousands of goroutines.
+type sender struct {
+	mu     sync.Mutex
+	filled sync.Cond
+	// Watches of single objects have a queue of their own, which alternates with the other. So a Secret's change waits for no round of EndpointSlices.
+	queues  [2]queue
+	last    int // the queue that has had the last turn
+	stopped bool
+
+	linkMu sync.Mutex
+	link   link
+}
+
+// A queue has answers in the order in which they were woken.
+type queue struct{ first, last *Answer }
+
+func (q *queue) push(a *Answer) {
+	if q.last == nil {
+		q.first = a
+	} else {
+		q.last.nextQueued = a
+	}
+	q.last = a
+}
+
+func (q *queue) pop() *Answer {
+	a := q.first
+	q.first, a.nextQueued = a.nextQueued, nil
+	if q.first == nil {
+		q.last = nil
+	}
+	return a
+}
+
 func startSender(ctx context.Context) *sender {
-	s := new(sender)
+	s := &sender{link: link{window: leastWindow}}
 	s.filled.L = &s.mu
 	cores := runtime.GOMAXPROCS(0)
 	for range max(1, cores/2) {
@@ -44,13 +72,12 @@ func (s *sender) push(a *Answer) {
 	if a.queued.Load() || a.queued.Swap(true) {
 		return
 	}
-	s.mu.Lock()
-	if s.last == nil {
-		s.first = a
-	} else {
-		s.last.nextQueued = a
+	q := &s.queues[0]
+	if a.feed.byName {
+		q = &s.queues[1]
 	}
-	s.last = a
+	s.mu.Lock()
+	q.push(a)
 	s.mu.Unlock()
 	s.filled.Signal()
 }
@@ -59,17 +86,16 @@ func (s *sender) push(a *Answer) {
 func (s *sender) pop() *Answer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for s.first == nil && !s.stopped {
+	for s.queues == [2]queue{} && !s.stopped {
 		s.filled.Wait()
 	}
 	if s.stopped {
 		return nil
 	}
-	a := s.first
-	s.first, a.nextQueued = a.nextQueued, nil
-	if s.first == nil {
-		s.last = nil
+	if s.queues[1-s.last].first != nil {
+		s.last = 1 - s.last
 	}
+	a := s.queues[s.last].pop()
 	a.queued.Store(false)
 	return a
 }
@@ -77,7 +103,7 @@ func (s *sender) pop() *Answer {
 func (s *sender) work(hasOnlyCore bool) {
 	rested := time.Now()
 	for a := s.pop(); a != nil; a = s.pop() {
-		a.turn()
+		s.awaitLink(a.stream.Socket(), a.turn())
 		if time.Since(rested) < workFor {
 			continue
 		}
@@ -87,5 +113,18 @@ func (s *sender) work(hasOnlyCore bool) {
 			runtime.Gosched() // for the goroutines that the turns have woken
 		}
 		rested = time.Now()
+	}
+}
+
+// awaitLink counts a turn, and returns when the link has room for another. The other workers wait for the lock meanwhile.
+func (s *sender) awaitLink(to socket, bytes int) {
+	if bytes == 0 {
+		return
+	}
+	s.linkMu.Lock()
+	defer s.linkMu.Unlock()
+	s.link.wrote(time.Now(), to, int64(bytes))
+	for s.link.full(time.Now()) {
+		time.Sleep(linkWait)
 	}
 }

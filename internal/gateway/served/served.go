@@ -6,7 +6,7 @@
 //	read.go      which requests can be served
 //	feed.go      one selection's log of events, which follow.go fills from the apiservers
 //	snapshot.go  one list that many callers share
-//	answer.go    one caller's place in those, to which sender.go gives turns
+//	answer.go    one caller's place in those, to which sender.go gives turns as link.go allows
 package served
 
 import (

@@ -1,0 +1,3 @@
+package poll
+
+func progressOf(int) (Progress, bool) { return Progress{}, false }

@@ -1,0 +1,16 @@
+package poll
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func progressOf(file int) (Progress, bool) {
+	info, err := unix.GetsockoptTCPInfo(file, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return Progress{}, false
+	}
+	inFlight := max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)
+	return Progress{int64(info.Bytes_acked), inFlight + int64(info.Notsent_bytes), time.Duration(info.Min_rtt) * time.Microsecond}, true
+}
