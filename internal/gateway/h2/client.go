@@ -137,6 +137,9 @@ func (c *Client) handle(frame http2.Frame, err error) error {
 
 // headersLocked drops interim answers, and the fields of trailers.
 func (c *Client) headersLocked(b *headerBlock) error {
+	if c.headers.lost {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
 	call := c.calls[b.id]
 	if call == nil || call.begun {
 		return c.dataLocked(b.id, nil, 0, b.last)

@@ -312,12 +312,19 @@ func TestFramesGetTheirAnswers(t *testing.T) {
 		},
 		"headers have a limit": func(r *raw) {
 			r.post(1, "/", true, slices.Repeat([]string{"a " + strings.Repeat("a", 1000)}, 70)...)
-			r.expect("1 PROTOCOL_ERROR")
+			r.expect("1 431")
 			_ = r.WriteHeaders(http2.HeadersFrameParam{StreamID: 3})
 			for range 2 * (64 << 10) / frameHeaderBytes {
 				_ = r.WriteContinuation(3, false, nil)
 			}
 			r.expect("away 1 PROTOCOL_ERROR", "end")
+		},
+		"a path that is too long to decode fails only its request": func(r *raw) {
+			r.post(1, "/", false)
+			r.post(3, "/"+strings.Repeat("~", 300<<10), false)
+			r.post(5, "/", true)
+			r.send(1, true, "a")
+			r.expect("3 431", "away 3 NO_ERROR", "3 NO_ERROR", "5 REFUSED_STREAM", "1 200", `1 "a"`, `1 ""`, "end")
 		},
 		"a slow body misses its deadline": func(r *raw) {
 			r.post(1, "/hurried", false)

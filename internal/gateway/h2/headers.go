@@ -1,6 +1,7 @@
 package h2
 
 import (
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,7 +41,8 @@ type headerBlock struct {
 	fields           []Field
 	pseudo           int  // how many of the first fields have names that begin with a colon
 	malformed        bool // or too large
-	sentBytes, bytes int  // before and after decoding
+	tooLarge         bool
+	sentBytes, bytes int // before and after decoding
 }
 
 var headerBlocks = sync.Pool{New: func() any { return new(headerBlock) }}
@@ -50,7 +52,9 @@ type headerReader struct {
 	decoder   *hpack.Decoder
 	mostBytes int
 	block     *headerBlock // under way
-	lately    [10]string   // the first values of the last block, which the next mostly takes from the decoder's table
+	// lost says that a field was too long to hold. The decoder's table may have missed it and those after it, so no later block can be decoded.
+	lost   bool
+	lately [10]string // the first values of the last block, which the next mostly takes from the decoder's table
 }
 
 func (r *headerReader) init(mostBytes int) {
@@ -58,9 +62,13 @@ func (r *headerReader) init(mostBytes int) {
 	r.decoder.SetMaxStringLength(mostBytes)
 }
 
-// read returns a block once it is whole.
+// read returns a block once it is whole. When the decoder is lost, it returns each block at once, as one that is too large.
 func (r *headerReader) read(f headerFrame) (*headerBlock, error) {
-	if first, ok := f.(*http2.HeadersFrame); ok {
+	first, isFirst := f.(*http2.HeadersFrame)
+	if r.lost && !isFirst {
+		return nil, nil
+	}
+	if isFirst {
 		r.block = headerBlocks.Get().(*headerBlock)
 		*r.block = headerBlock{id: first.StreamID, last: first.StreamEnded(), fields: r.block.fields[:0]}
 	}
@@ -71,7 +79,16 @@ func (r *headerReader) read(f headerFrame) (*headerBlock, error) {
 	if b.sentBytes += frameHeaderBytes + len(f.HeaderBlockFragment()); b.sentBytes > 2*r.mostBytes {
 		return nil, errProtocol
 	}
-	if _, err := r.decoder.Write(f.HeaderBlockFragment()); err != nil || f.HeadersEnded() && r.decoder.Close() != nil {
+	var err error
+	if !r.lost {
+		_, err = r.decoder.Write(f.HeaderBlockFragment())
+		r.lost = errors.Is(err, hpack.ErrStringLength)
+	}
+	if r.lost {
+		r.block, b.malformed, b.tooLarge = nil, true, true
+		return b, nil
+	}
+	if err != nil || f.HeadersEnded() && r.decoder.Close() != nil {
 		return nil, http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if !f.HeadersEnded() {
@@ -84,7 +101,8 @@ func (r *headerReader) read(f headerFrame) (*headerBlock, error) {
 func (r *headerReader) add(field Field) {
 	b := r.block
 	b.bytes += int(field.Size())
-	if b.malformed = b.malformed || b.bytes > r.mostBytes || !b.allows(field); b.malformed {
+	b.tooLarge = b.bytes > r.mostBytes
+	if b.malformed = b.malformed || b.tooLarge || !b.allows(field); b.malformed {
 		return
 	}
 	if len(b.fields) < len(r.lately) && len(field.Value) <= mostLatelyBytes {

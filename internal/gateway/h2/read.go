@@ -3,6 +3,7 @@ package h2
 import (
 	"errors"
 	"math"
+	"net/http"
 
 	"golang.org/x/net/http2"
 )
@@ -38,7 +39,12 @@ func (c *Conn) headersLocked(b *headerBlock) error {
 	switch {
 	case b.id%2 == 0:
 		return errProtocol
+	case b.tooLarge && b.id > c.lastID:
+		return c.refuseTooLargeLocked(b)
 	case b.malformed:
+		if c.headers.lost {
+			c.goAwayLocked()
+		}
 		return malformed(b.id)
 	case b.id <= c.lastID && b.last && b.pseudo == 0:
 		return c.dataLocked(b.id, nil, 0, true) // a request's trailers mean nothing to an apiserver
@@ -63,6 +69,23 @@ func (c *Conn) headersLocked(b *headerBlock) error {
 	}
 	c.streams[b.id] = s
 	return s.receiveLocked(nil, 0, b.last)
+}
+
+// refuseTooLargeLocked answers 431. If no later headers can be decoded, the client must take its next requests to a new connection.
+// Those that are under way go on.
+func (c *Conn) refuseTooLargeLocked(b *headerBlock) error {
+	c.lastID = b.id
+	if c.leaving {
+		return http2.StreamError{StreamID: b.id, Code: http2.ErrCodeRefusedStream}
+	}
+	c.out.headers(b.id, true, statusField(http.StatusRequestHeaderFieldsTooLarge))
+	if c.headers.lost {
+		c.goAwayLocked()
+	}
+	if b.last {
+		return nil
+	}
+	return http2.StreamError{StreamID: b.id, Code: http2.ErrCodeNo} // which stops the body
 }
 
 func malformed(id uint32) error { return http2.StreamError{StreamID: id, Code: http2.ErrCodeProtocol} }
