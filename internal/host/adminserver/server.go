@@ -161,12 +161,13 @@ func asksIfRemoved(store *trust.Store, r *http.Request) bool {
 
 // RefuseOtherNames keeps out a web page whose own name has been made to resolve
 // to loopback. The browser takes that for one origin, and would let it read everything.
+// A browser always names a host, so a request that names none passes. HAProxy's plain check is one.
 func RefuseOtherNames(address string, next http.Handler) http.Handler {
 	hostOf := func(address string) string { return (&url.URL{Host: address}).Hostname() }
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 		name := hostOf(r.Host)
-		if r.TLS == nil && local != nil && local.IP.IsLoopback() && net.ParseIP(name) == nil && name != "localhost" && name != hostOf(address) {
+		if r.TLS == nil && local != nil && local.IP.IsLoopback() && net.ParseIP(name) == nil && r.Host != "" && name != "localhost" && name != hostOf(address) {
 			http.Error(w, "ask for this port by its address", http.StatusForbidden)
 			return
 		}

@@ -34,7 +34,7 @@ func TestAWebPageCannotReachLoopbackUnderItsOwnName(t *testing.T) {
 	}
 	defer server.Close()
 	for name, want := range map[string]int{
-		"127.0.0.1:5": http.StatusOK, "[::1]:5": http.StatusOK, "localhost:5": http.StatusOK,
+		"127.0.0.1:5": http.StatusOK, "[::1]:5": http.StatusOK, "localhost:5": http.StatusOK, "": http.StatusOK,
 		"page.example:5": http.StatusForbidden, "page.example": http.StatusForbidden,
 	} {
 		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
