@@ -203,3 +203,21 @@ func TestAnArchiveInABucketHasOneFollower(t *testing.T) {
 	c.Follow(mockArchive)
 	awaitEnded(2)
 }
+
+func TestAFollowerSaysWhatRuleAVersionedBucketNeeds(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: loneDefault})
+	startMockBucket(t, c).spoil(func(w http.ResponseWriter, r *http.Request) bool {
+		w.Header().Set("X-Amz-Version-Id", "1")
+		asksForRules := r.URL.Query().Has("lifecycle")
+		if asksForRules {
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, "<Error><Code>NoSuchLifecycleConfiguration</Code></Error>")
+		}
+		return asksForRules
+	})
+	c.Follow(mockArchive)
+	if !harness.Await(10*time.Millisecond, func() bool { return c.Printed("NoncurrentVersionExpiration") > 0 }) {
+		t.Error("the follower has not named the rule")
+	}
+}

@@ -45,6 +45,8 @@ type Storage interface {
 	// ListIn returns the names in one folder that sort after another name. A folder's name is empty, or ends in a slash.
 	ListIn(ctx context.Context, folder, after string) ([]string, error)
 	Remove(ctx context.Context, name string) error
+	// CheckRemovals fails if files that are removed would never give up their space. It may need a Save first.
+	CheckRemovals(ctx context.Context) error
 }
 
 var errNoLocks = errors.New("this storage has no locks")

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,6 +28,7 @@ type bucket struct {
 	client       *minio.Client
 	name, prefix string
 	anonymous    bool
+	versioned    *atomic.Bool // it gave a version to the last file that was saved, which shows that with no further right
 }
 
 func openBucket(place string) (Storage, error) {
@@ -45,7 +47,7 @@ func openBucket(place string) (Storage, error) {
 		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport, Creds: credentials.New(keys),
 	})
 	name, prefix, _ := strings.Cut(strings.TrimPrefix(place, bucketScheme), "/")
-	return bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/"), found.AccessKeyID == ""}, err
+	return bucket{client, name, strings.Trim(path.Clean("/"+prefix), "/"), found.AccessKeyID == "", new(atomic.Bool)}, err
 }
 
 // renewedKeys are read again every few seconds, since a follower outlives those in the file.
@@ -82,7 +84,11 @@ func (b bucket) Save(ctx context.Context, name string, write func(io.Writer) err
 		body, size = bytes.NewReader(first), int64(len(first)) // which the client can send again
 	}
 	if err == nil {
-		_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true}) // as Object Lock demands
+		var saved minio.UploadInfo
+		saved, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true}) // as Object Lock demands
+		if err == nil {
+			b.versioned.Store(saved.VersionID != "" && saved.VersionID != "null")
+		}
 	}
 	content.CloseWithError(err)
 	return b.about(name, cmp.Or(writing.Wait(), err))
@@ -144,6 +150,31 @@ func (b bucket) list(ctx context.Context, folder, after string, recursive bool) 
 
 func (b bucket) Remove(ctx context.Context, name string) error {
 	return b.about(name, b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+}
+
+// CheckRemovals leaves old versions alone, since they are what a versioned bucket is for: they undo a mistaken or hostile deletion.
+func (b bucket) CheckRemovals(ctx context.Context) error {
+	if !b.versioned.Load() {
+		return nil
+	}
+	inside := strings.TrimPrefix(b.prefix+"/", "/")
+	advice := fmt.Sprintf("%v keeps versions, so a deleted file keeps its space and its Secrets. It needs a lifecycle rule for the prefix %q with NoncurrentVersionExpiration, and ExpiredObjectDeleteMarker", b, inside)
+	configuration, err := b.client.GetBucketLifecycle(ctx, b.name)
+	if minio.ToErrorResponse(err).Code == "NoSuchLifecycleConfiguration" {
+		return errors.New(advice)
+	}
+	if err != nil {
+		return fmt.Errorf("%s. Its rules cannot be read: %w", advice, err)
+	}
+	for _, rule := range configuration.Rules {
+		// A rule may also select by tags, which no file of an archive has, or by size, or may keep some versions for ever.
+		filter, expiration := rule.RuleFilter, rule.NoncurrentVersionExpiration
+		onlyPrefix := filter.Tag.IsEmpty() && filter.And.IsEmpty() && filter.ObjectSizeGreaterThan == 0 && filter.ObjectSizeLessThan == 0
+		if rule.Status == "Enabled" && onlyPrefix && strings.HasPrefix(inside, rule.Prefix+filter.Prefix) && !expiration.IsDaysNull() && expiration.NewerNoncurrentVersions == 0 {
+			return nil
+		}
+	}
+	return errors.New(advice)
 }
 
 func (b bucket) about(name string, err error) error {

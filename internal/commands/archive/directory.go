@@ -84,3 +84,5 @@ func (d directory) Remove(_ context.Context, name string) error {
 	_ = os.Remove(filepath.Dir(name)) // if that was its last file
 	return err
 }
+
+func (directory) CheckRemovals(context.Context) error { return nil }

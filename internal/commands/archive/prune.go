@@ -14,8 +14,10 @@ import (
 
 func (f *follower) pruneLoop(ctx context.Context) {
 	trouble := complaint{log: f.Log, what: "delete old files"}
+	keptVersions := complaint{log: f.Log, what: "free the space of old files"}
 	for wait := time.Duration(0); pause.For(ctx, wait); wait = min(max(f.Keep/8, time.Second), time.Hour) {
 		trouble.note(ctx, f.prune(ctx))
+		keptVersions.note(ctx, f.Storage.CheckRemovals(ctx))
 	}
 }
 
