@@ -15,7 +15,7 @@ NEWEST_LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)-$(RELEASE_GO)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in each of the MODULES, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-all test-programs newest-programs test-conformance test-operate test-simulations test-packages test-kubernetes test-newest test-faults test-long test-machines test-promise vet lint lint-newest cross dist clean
+.PHONY: build compare peak test test-all test-programs newest-programs test-conformance test-operate test-simulations test-packages test-kubernetes test-newest test-faults test-long test-machines test-promise vet lint lint-newest cross dist manual clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -124,9 +124,16 @@ dist/%:
 	mkdir -p dist/$(NAME)
 	GOTOOLCHAIN=$(RELEASE_GO) CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
 		go build -trimpath -ldflags '-X example.com/keyspace.git/internal/host/build.release=$(VERSION)' -o dist/$(NAME)/ ./cmd/...
-	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
+	@$(MAKE) --no-print-directory manual MANUAL_DIR=dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)
+
+# The manual, and all that it links to.
+MANUAL := LICENSE README.md CHANGELOG.md docs deploy journal $(wildcard conformance/*.md) internal/README.md internal/wire/shardapi/permits.go
+MANUAL_DIR := dist/manual
+manual:
+	mkdir -p '$(MANUAL_DIR)'
+	tar -cf - $(MANUAL) | tar -xf - -C '$(MANUAL_DIR)'
 
 clean:
 	rm -rf bin dist
