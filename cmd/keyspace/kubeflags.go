@@ -43,6 +43,9 @@ func kubeFlagsCommand() *cobra.Command {
 	})
 	withCluster := cmd.RunE
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if gatewayCA != "" {
+			fmt.Fprintln(cmd.ErrOrStderr(), gatewaycerts.ExistingProxiesNote)
+		}
 		if gatewayCA == "" || cmd.Flags().NFlag() > 1 {
 			return withCluster(cmd, args)
 		}

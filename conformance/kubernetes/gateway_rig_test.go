@@ -37,7 +37,7 @@ func (p *controlPlane) makeCertificates() []string {
 	flags := []string{"--client-ca-file=" + serving.CAFile, "--tls-cert-file=" + serving.CertFile, "--tls-private-key-file=" + serving.KeyFile}
 	p.keyspace("certs", "gateway", "--pki", p.dir, "--out", p.path("gateway"), "--host", "127.0.0.1")
 	for flag := range strings.FieldsSeq(p.keyspace("kube-flags", "--config", p.write("cluster.yaml", []byte("{}")), "--gateway-ca", p.path("front-proxy-ca.crt"))) {
-		if strings.HasPrefix(flag, "--requestheader-") {
+		if strings.HasPrefix(flag, "--requestheader-") && strings.Contains(flag, "=") { // a note names some too
 			flags = append(flags, flag)
 		}
 	}

@@ -149,19 +149,25 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (Config, erro
 func (a *Authority) Sign(certFile, keyFile string, subject pkix.Name, hosts []string, usages ...x509.ExtKeyUsage) error {
 	end, _ := a.End()
 	template := &x509.Certificate{Subject: subject, NotAfter: end, KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: usages}
+	template.DNSNames, template.IPAddresses = splitHosts(hosts)
+	return write(template, a, certFile, keyFile)
+}
+
+func splitHosts(hosts []string) (names []string, addresses []net.IP) {
 	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
+		ip := net.ParseIP(host)
+		if ip != nil {
+			addresses = append(addresses, ip)
 		} else {
-			template.DNSNames = append(template.DNSNames, host)
+			names = append(names, host)
 		}
 	}
-	return write(template, a, certFile, keyFile)
+	return names, addresses
 }
 
 // write makes a key and its certificate, which signs itself if issuer is nil.
 func write(template *x509.Certificate, issuer *Authority, certFile, keyFile string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	key, err := newKey()
 	if err != nil {
 		return err
 	}
@@ -173,14 +179,21 @@ func write(template *x509.Certificate, issuer *Authority, certFile, keyFile stri
 	if err != nil {
 		return err
 	}
-	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	err = writeKey(keyFile, key)
 	if err != nil {
 		return err
 	}
-	if err := inplace.Write(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+	return inplace.Write(certFile, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certDER}), 0o644)
+}
+
+func newKey() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }
+
+func writeKey(name string, key crypto.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
 		return err
 	}
-	return inplace.Write(certFile, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certDER}), 0o644)
+	return inplace.Write(name, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
 func missing(name string) bool {
