@@ -133,6 +133,9 @@ func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a
 func (f *framed) forward() {
 	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f}
 	f.prepareToServe(relay)
+	if f.unread != nil {
+		relay.Hold = f.unread.hold
+	}
 	f.sent = time.Now()
 	if f.relay.Store(relay); f.abandoned() {
 		relay.Cancel()

@@ -34,15 +34,7 @@ func (r *request) forwardByCost() {
 }
 
 // shareLists gives the gateway its part of the wide reads that the ready apiservers can bear.
-func (h *handler) shareLists(gateways int) {
-	ready := 0
-	for _, server := range h.apiservers.Servers() {
-		if server.General && server.Ready() {
-			ready++
-		}
-	}
-	h.lists.Share(ready, gateways)
-}
+func (h *handler) shareLists(gateways int) { h.lists.Share(h.apiservers.CountReady(), gateways) }
 
 // A meteredBody tells a read what it has cost.
 type meteredBody struct {

@@ -79,6 +79,10 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	gauge("keyspace_gateway_connections", "Callers' open connections.", nil, func() float64 { return float64(g.front.Connections()) })
 	gauge("keyspace_gateway_connections_limit", "The most that the memory and the limit on open files allow.", nil, func() float64 { return float64(g.front.MostConnections) })
 	gauge("keyspace_gateway_watches", "Watches under way.", nil, func() float64 { return float64(h.watches.open.Load()) })
+	gauge("keyspace_gateway_watches_resuming", "Watches that have lost their apiserver, and wait for their turn at another.", nil, func() float64 { return float64(g.apiservers.Resumptions().Waiting) })
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "keyspace_gateway_watches_resumed_total", Help: "Times that the gateway has resumed a watch, unseen by its caller.",
+	}, func() float64 { return float64(g.apiservers.Resumptions().Resumed) }))
 	gauge("keyspace_gateway_room_used_ratio", "The part of the memory for requests that they have claimed.", nil, h.room.Full)
 	gauge("keyspace_gateway_full_ratio", "How near the gateway is to its limit on connections or on watches, whichever is nearer.", nil, g.fullness)
 	gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", "When the first ends of the serving certificate, the front proxy's and that for the store.", nil, func() float64 {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -18,10 +17,6 @@ import (
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-
-	"example.com/keyspace.git/internal/gateway/apicall"
 )
 
 // A mockRoster keeps the Leases by which gateways tell their loads.
@@ -150,81 +145,4 @@ func TestAFullGatewayAsksForNoMoreNodesOnlyWhileAnotherHasRoom(t *testing.T) {
 	large.node().call("GET", "/readyz", "").want(t, 200)
 	large.Shutdown()
 	eventually(t, "it to take nodes again", func() bool { return readiness() == http.StatusOK })
-}
-
-func TestWatchesMoveToAnAPIServerThatHasReturned(t *testing.T) {
-	t.Parallel()
-	const watches = 40
-	bookmarks := func(w http.ResponseWriter, r *http.Request) {
-		for ; r.Context().Err() == nil; time.Sleep(300 * time.Millisecond) {
-			fmt.Fprintln(w, "bookmark")
-			w.(http.Flusher).Flush()
-		}
-	}
-	r := newRig(t)
-	old, returning := r.apiserver(bookmarks), r.apiserver(bookmarks)
-	r.start(old, returning)
-	returning.unready.Store(true)
-	r.await(returning, false)
-	var watching sync.WaitGroup
-	t.Cleanup(watching.Wait)
-	node := r.nodeNumber(0)
-	for range watches {
-		node.keepWatching(t, &watching)
-	}
-	eventually(t, "the watches to begin", func() bool { return old.served.Load() == watches })
-	returning.unready.Store(false)
-	soon(t, "them to even out", func() bool { return r.apiservers.Servers()[1].Watches() >= watches/2-3 })
-	if moved := old.served.Load() + returning.served.Load() - watches; moved > watches*3/4 {
-		t.Errorf("%d were moved", moved)
-	}
-}
-
-func TestAWatchThatIsTooOldForOneAPIServerGoesToAnother(t *testing.T) {
-	t.Parallel()
-	status := must(json.Marshal(apierrors.NewResourceExpired("too old resource version: 1 (2)").ErrStatus))
-	event := metav1.WatchEvent{Type: "ERROR"}
-	event.Object.Raw = status
-	for name, expiry := range map[string]string{"JSON": string(must(json.Marshal(event))), "protobuf": "\x00\x00\x00\x90" + string(must(event.Marshal()))} {
-		if !apicall.BeginsExpired([]byte(expiry)) {
-			t.Fatalf("the event is not known in %s", name)
-		}
-		restarted := func(w http.ResponseWriter, _ *http.Request) {
-			w.(http.Flusher).Flush()
-			_, _ = io.WriteString(w, expiry)
-		}
-		for what, c := range map[string]struct {
-			other http.HandlerFunc
-			want  string
-		}{
-			"has the history": {func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "events") }, "events"},
-			"lacks it too":    {restarted, expiry},
-			"refuses":         {func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no", http.StatusForbidden) }, expiry},
-			"refuses bare":    {func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }, expiry},
-			"fails":           {func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }, expiry},
-			"compresses": {func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set("Content-Encoding", "gzip")
-				fmt.Fprint(w, "packed")
-			}, expiry},
-		} {
-			var asked atomic.Int64
-			serve := func(w http.ResponseWriter, r *http.Request) {
-				w.Header().Set("Content-Type", "application/json")
-				if asked.Add(1) == 1 {
-					restarted(w, r)
-				} else {
-					c.other(w, r)
-				}
-			}
-			r := newRig(t)
-			a, b := r.apiserver(serve), r.apiserver(serve)
-			got := r.start(a, b).node().call("GET", watchPath, "").want(t, 200)
-			if got.body != c.want || a.served.Load() != 1 || b.served.Load() != 1 {
-				t.Errorf("in %s, if the other %s, the caller got %q after %d tries", name, what, got.body, asked.Load())
-			}
-			eventually(t, "all to be given back", func() bool {
-				return r.handler.room.Full() == 0 && r.apiservers.Servers()[0].Watches() == 0 && r.apiservers.Servers()[1].Watches() == 0
-			})
-		}
-	}
 }

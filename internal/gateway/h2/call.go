@@ -32,7 +32,7 @@ type Call struct {
 func (c *Client) Start(fields []Field, body []byte, receiver Receiver) *Call {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leaving || len(c.calls) >= c.mostCalls {
+	if !c.hasRoomLocked() {
 		return nil
 	}
 	call := &Call{client: c, id: c.nextID, receiver: receiver, unsent: body}
@@ -111,7 +111,14 @@ func (call *Call) deliverLocked(d delivery) {
 func (c *Client) deliverAndUnlock() {
 	due := c.due
 	c.due = c.delivered
+	var rejoins Pool
+	if c.hasRoomLocked() {
+		rejoins, c.leftOutOf = c.leftOutOf, nil
+	}
 	c.mu.Unlock()
+	if rejoins != nil {
+		rejoins.Add(c)
+	}
 	for _, d := range due {
 		switch {
 		case d.err != nil:

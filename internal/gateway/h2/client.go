@@ -32,6 +32,7 @@ type Client struct {
 	mostCalls int
 	nextID    uint32
 	leaving   bool // it takes no more calls, and ends after the last
+	leftOutOf Pool // while it has no room, or nil
 	due       []delivery
 	delivered []delivery // an empty list, which only turns use
 
@@ -90,12 +91,20 @@ func (c *Client) Leave() {
 	c.socket.Wake()
 }
 
-// Leaving reports whether the connection will never take another call.
-func (c *Client) Leaving() bool {
+// A Pool lists the connections that have room for a call.
+type Pool interface{ Add(*Client) }
+
+// HasRoom reports whether the connection would take a call. If not, it adds itself to the pool if it ever would again.
+func (c *Client) HasRoom(pool Pool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leaving
+	if !c.hasRoomLocked() {
+		c.leftOutOf = pool
+	}
+	return c.hasRoomLocked()
 }
+
+func (c *Client) hasRoomLocked() bool { return !c.leaving && len(c.calls) < c.mostCalls }
 
 func (c *Client) ping() {
 	c.mu.Lock()

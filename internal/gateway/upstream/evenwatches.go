@@ -6,45 +6,28 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // Watches last for up to an hour, so an apiserver that has restarted would long have too few. New ones go to it, and
-// the gateway also ends some at the others, which their callers resume at once. It ends only a watch that has just brought
-// an event or a bookmark, since its caller then has a version that every apiserver still knows. Bookmarks come each minute.
+// the gateway also resumes some of the others' there. A watch moves only just after an event or a bookmark, and bookmarks come each minute.
 const (
 	evenEvery = time.Second
 	// An apiserver gets its share of the watches over fillTime or more.
 	fillTime = 20 * time.Second
 	// Watches are moved only to an apiserver that has become ready within newFor. That bounds the work if it keeps turning them down.
 	newFor = 5 * time.Minute
-	// A watch is ended so long after it has brought something, by when the caller has all of that.
-	moveAfter = apicall.ShortestWatch
 )
 
 // A watchLoad is the watches that one apiserver serves as Relays.
 type watchLoad struct {
-	open, moving atomic.Int32 // the second are among the first, and will soon be ended
-	surplus      atomic.Int32 // how many more should be ended in this round
-	readySince   time.Time    // or zero. Only keepWatchesEven uses it
+	open       atomic.Int32
+	surplus    atomic.Int32 // how many more should move in this round
+	readySince time.Time    // or zero. Only keepWatchesEven uses it
 }
 
 // Watches returns how many watches the apiserver serves as Relays.
 func (s *Server) Watches() int32 { return s.watches.open.Load() }
-
-func (r *Relay) moveIfSurplus() {
-	load := &r.Server.watches
-	if r.watch.moving || load.surplus.Load() <= 0 || time.Since(r.watch.began) < fillTime/2 || load.surplus.Add(-1) < 0 {
-		return
-	}
-	r.watch.moving = true
-	load.moving.Add(1)
-	time.AfterFunc(moveAfter, func() {
-		r.Cancel()
-		load.moving.Add(-1)
-	})
-}
 
 func (s *Set) keepWatchesEven(ctx context.Context) {
 	for pause.For(ctx, evenEvery) {
@@ -79,7 +62,7 @@ func planMoves(loads []*watchLoad) {
 	}
 	excesses := make([]float64, len(loads))
 	for i, load := range loads {
-		kept := float64(load.open.Load() - load.moving.Load())
+		kept := float64(load.open.Load())
 		excesses[i] = max(0, kept-mean)
 		excess += excesses[i]
 		if kept < 0.95*mean-2 && time.Since(load.readySince) < newFor {

@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/resume"
 )
 
 // mostUnbegun is how often a request is sent again after an apiserver has said that it did not begin it.
@@ -17,6 +18,7 @@ const mostUnbegun = 5
 func Relays(kind apicall.Kind) bool { return ways[kind].coresPerLoop > 0 }
 
 // A Relay is a request of a known caller, which travels with no goroutine. None of its methods waits.
+// A watch is resumed at another apiserver when its answer breaks off, as package resume describes.
 type Relay struct {
 	Head     h2.Head
 	Body     []byte
@@ -24,34 +26,47 @@ type Relay struct {
 	Caller   identity.Caller
 	Address  string // the caller's, for the audit log
 	Receiver h2.Receiver
-	// Server is who answers, once the Receiver has been told that it began.
+	// Hold is resume.Options', for a watch. If it is nil, a frame of any size is held.
+	Hold func(bytes int) bool
+	// Server is who answers. The Receiver may read it while it is told that the answer began.
 	Server *Server
 
 	set     *Set
+	uri     string
+	answers h2.Receiver // the Receiver, or the watch
 	tried   []*Server
 	unbegun int
 	owed    bool        // by Server
 	over    func() bool // says that it need not be recalled
-	watch   relayedWatch
 
-	mu       sync.Mutex
-	call     *h2.Call
-	canceled bool
+	mu                    sync.Mutex
+	watch                 *resume.Watch // or nil
+	call                  *h2.Call
+	canceled, interrupted bool // the first is for good, and the second for the present request of a watch
 }
 
 // Start sends a request. Its Receiver may be called before Start returns.
 func (s *Set) Start(r *Relay) {
-	r.set = s
-	server := s.choose(r.Kind, r.Caller, r.tried)
+	r.set, r.uri, r.answers = s, r.Head.URI, r.Receiver
+	if r.Kind == apicall.Watch {
+		r.mu.Lock()
+		r.followLocked()
+		r.mu.Unlock()
+	}
+	r.startAtFittest()
+}
+
+func (r *Relay) startAtFittest() {
+	server := r.set.choose(r.Kind, r.Caller, r.tried)
 	if server == nil {
-		r.Receiver.Failed(ErrUnsent)
+		r.answers.Failed(ErrUnsent)
 		return
 	}
 	r.startAt(server)
 }
 
 func (r *Relay) startAt(server *Server) {
-	r.Server, r.owed, r.over = server, true, server.recalls[r.Kind].add(r.Cancel)
+	r.Server, r.owed, r.over = server, true, server.recalls[r.Kind].add(r.interrupt)
 	if r.Kind == apicall.Watch {
 		server.watches.open.Add(1)
 	}
@@ -59,8 +74,8 @@ func (r *Relay) startAt(server *Server) {
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
 }
 
-// startOn reports false if none of the connections has room for the request.
-func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
+// startOn reports false if the connection has no room for the request.
+func (r *Relay) startOn(client *h2.Client) (dealtWith bool) {
 	believed, naming := &identity.Standard, []h2.Field{{Name: "authorization", Value: r.Caller.Authorization}}
 	if r.Caller.User != nil {
 		believed, naming = r.Server.believes.Load(), r.Caller.User.Fields
@@ -70,9 +85,11 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 		return true
 	}
 	fields := append(make([]h2.Field, 0, 16), h2.Field{Name: ":method", Value: r.Head.Method}, h2.Field{Name: ":scheme", Value: "https"},
-		h2.Field{Name: ":authority", Value: r.Head.Authority}, h2.Field{Name: ":path", Value: r.Head.URI})
+		h2.Field{Name: ":authority", Value: r.Head.Authority}, h2.Field{Name: ":path", Value: r.uri})
 	for _, field := range r.Head.Fields {
-		if !believed.Cover(field.Name) && field.Name != "authorization" {
+		// The frames of a compressed watch could not be read, and nor could another answer continue it.
+		compressesWatch := field.Name == "accept-encoding" && r.Kind == apicall.Watch
+		if !believed.Cover(field.Name) && field.Name != "authorization" && !compressesWatch {
 			fields = append(fields, field)
 		}
 	}
@@ -82,9 +99,9 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 	fields = append(fields, naming...)
 
 	r.mu.Lock()
-	canceled := r.canceled
-	for i := len(clients) - 1; i >= 0 && !canceled && !dealtWith; i-- { // the newest is the likeliest to have room
-		r.call = clients[i].Start(fields, r.Body, (*relayReceiver)(r))
+	canceled := r.canceled || r.interrupted
+	if !canceled {
+		r.call = client.Start(fields, r.Body, (*relayReceiver)(r))
 		dealtWith = r.call != nil
 	}
 	r.mu.Unlock()
@@ -94,18 +111,48 @@ func (r *Relay) startOn(clients []*h2.Client) (dealtWith bool) {
 	return dealtWith || canceled
 }
 
-// Widen is h2.Call's.
+// Widen says that so many bytes of the answer have been passed on, so that the apiserver may send more.
 func (r *Relay) Widen(bytes int) {
+	if r.Kind == apicall.Watch {
+		r.watch.Taken(bytes)
+	} else {
+		r.widenCall(bytes)
+	}
+}
+
+func (r *Relay) widenCall(bytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.call.Widen(bytes)
+	if r.call != nil {
+		r.call.Widen(bytes)
+	}
 }
 
 // Cancel makes the request fail, unless it has ended.
 func (r *Relay) Cancel() {
 	r.mu.Lock()
+	watch := r.watch
+	r.canceled = r.canceled || watch == nil // a watch stops the Relay itself, once it knows that it must not resume
+	r.mu.Unlock()
+	if watch != nil {
+		watch.Cancel()
+	} else {
+		r.stop()
+	}
+}
+
+func (r *Relay) stop() {
+	r.mu.Lock()
+	r.canceled = true
+	r.mu.Unlock()
+	r.interrupt()
+}
+
+func (r *Relay) interrupt() {
+	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.canceled = true; r.call != nil {
+	r.interrupted = true
+	if r.call != nil {
 		r.call.Cancel()
 	}
 }
@@ -133,22 +180,14 @@ func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 	if last {
 		r.ended()
 	}
-	if r.Kind == apicall.Watch {
-		(*Relay)(r).watchBegan(status, fields, last)
-	} else {
-		r.Receiver.Began(status, fields, last)
-	}
+	r.answers.Began(status, fields, last)
 }
 
 func (r *relayReceiver) Received(data []byte, last bool) {
 	if last {
 		r.ended()
 	}
-	if r.Kind == apicall.Watch {
-		(*Relay)(r).watchReceived(data, last)
-	} else {
-		r.Receiver.Received(data, last)
-	}
+	r.answers.Received(data, last)
 }
 
 func (r *relayReceiver) Failed(err error) {
@@ -158,16 +197,13 @@ func (r *relayReceiver) Failed(err error) {
 		r.Server.owed[r.Kind].Forgive()
 	}
 	switch r.settle(); {
-	case r.watch.expiry != nil:
-		r.Receiver.Received(r.watch.expiry, true)
-		return
 	case errors.Is(err, h2.ErrUnbegun) && r.unbegun < mostUnbegun:
 		r.unbegun++
 	case errors.Is(err, h2.ErrUnbegun), errors.Is(err, ErrUnsent):
 		r.tried = append(r.tried, r.Server)
 	default:
-		r.Receiver.Failed(err)
+		r.answers.Failed(err)
 		return
 	}
-	r.set.Start((*Relay)(r))
+	(*Relay)(r).startAtFittest()
 }

@@ -14,8 +14,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/poll"
 )
 
-// mostEarlyResets is an apiserver's default limit on a connection's streams.
-const mostEarlyResets = 100
+const mostEarlyResets = usualStreams
 
 // A sharedConn carries several callers' requests through net/http. It has the budget of resets that h2.Call's Cancel explains.
 type sharedConn struct {

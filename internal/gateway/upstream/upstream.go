@@ -23,6 +23,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
+	"example.com/keyspace.git/internal/gateway/resume"
 )
 
 // ErrUnsent marks the failure of a request that no apiserver has begun.
@@ -30,8 +31,9 @@ var ErrUnsent = errors.New("no apiserver could take the request")
 
 // A Set is the apiservers behind a gateway. It is safe for concurrent use.
 type Set struct {
-	servers []*Server
-	loops   loops
+	servers  []*Server
+	loops    loops
+	resuming resume.Queue
 }
 
 // loops read the answers to Relays. Each kind has its own, so that no burst of others delays that of a Lease.
@@ -40,6 +42,7 @@ type loops map[apicall.Kind]*poll.Loops
 // New returns the apiservers at the given URLs, for use until ctx ends. Those forLeases get Leases, and nothing else unless they are also general.
 func New(ctx context.Context, general, forLeases []string, credentials *identity.Credentials) (*Set, error) {
 	s := &Set{loops: loops{}}
+	s.resuming.Seats = s.seatsForResuming
 	for kind := range apicall.Kind(apicall.Kinds) {
 		if Relays(kind) {
 			loops, err := poll.Start(ctx, 1+runtime.GOMAXPROCS(0)/ways[kind].coresPerLoop)
@@ -105,8 +108,16 @@ func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
 }
 
 // Ready reports whether there is an apiserver that is ready for every request.
-func (s *Set) Ready() bool {
-	return slices.ContainsFunc(s.servers, func(o *Server) bool { return o.General && o.Ready() })
+func (s *Set) Ready() bool { return s.CountReady() > 0 }
+
+// CountReady returns how many apiservers are ready for every request.
+func (s *Set) CountReady() (ready int) {
+	for _, server := range s.servers {
+		if server.General && server.Ready() {
+			ready++
+		}
+	}
+	return ready
 }
 
 // Send sends a request, whose URL and headers it changes, and returns who has answered.

@@ -40,8 +40,11 @@ func (s *Splitter) Next(data []byte) (frame, rest []byte, err error) {
 // Held returns the memory that an unfinished frame takes, in bytes. It is 0 between frames.
 func (s *Splitter) Held() int { return cap(s.partial) }
 
-// Reset drops an unfinished frame, so that a new body may follow.
-func (s *Splitter) Reset() { s.partial = nil }
+// Reset gives up an unfinished frame, so that a new body may follow.
+func (s *Splitter) Reset() (unfinished []byte) {
+	unfinished, s.partial = s.partial, nil
+	return unfinished
+}
 
 // frameBytes returns the size of the frame that begins with the bytes that are held and goes on with data, or -1 if those do not show it yet.
 func (s *Splitter) frameBytes(data []byte) int {

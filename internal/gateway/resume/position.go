@@ -1,0 +1,83 @@
+package resume
+
+import (
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"example.com/keyspace.git/internal/gateway/watchstream"
+)
+
+// progress is what the events that a caller has been given show of its place in the history.
+type progress struct {
+	any     bool   // it has had an event
+	version uint64 // of the last, or 0 if that has none that is a number
+	// A watch may begin with an ADDED for every object, in no order of versions. Any other type shows that those are over.
+	// If the caller asked for sendInitialEvents, they are over only with the bookmark that says so.
+	notOnlyAdded, initialEventsEnded bool
+}
+
+func (p *progress) note(event watchstream.Event) {
+	p.any, p.version = true, versionOf(string(event.ResourceVersion))
+	p.notOnlyAdded = p.notOnlyAdded || event.Type != watch.Added
+	p.initialEventsEnded = p.initialEventsEnded || event.EndsInitialEvents()
+}
+
+func versionOf(text string) uint64 {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0
+	}
+	return version
+}
+
+// A request is a caller's, parsed.
+type request struct {
+	path  string
+	query url.Values
+}
+
+func parse(uri string) request {
+	path, rawQuery, _ := strings.Cut(uri, "?")
+	query, _ := url.ParseQuery(rawQuery) // the apiserver also skips the pairs that do not parse
+	return request{path, query}
+}
+
+// timeout returns 0 if the caller has left it to the apiserver.
+func (r request) timeout() time.Duration {
+	seconds, _ := strconv.ParseInt(r.query.Get("timeoutSeconds"), 10, 32) // the apiserver has refused any text that is no number
+	return time.Duration(seconds) * time.Second
+}
+
+// versionAfter returns the version up to which the caller has had every change, or 0 if that is not known.
+func (r request) versionAfter(p progress) uint64 {
+	var marksEnd bool
+	asked := r.query["sendInitialEvents"]
+	_ = runtime.Convert_Slice_string_To_bool(&asked, &marksEnd, nil) // which cannot fail
+	first := versionOf(r.query.Get("resourceVersion"))
+	beginsWithEveryObject := first == 0 && len(asked) == 0
+	switch {
+	case marksEnd && !p.initialEventsEnded, beginsWithEveryObject && !p.notOnlyAdded:
+		return 0
+	case p.any:
+		return p.version
+	default:
+		return first
+	}
+}
+
+// rest returns the URI that asks for the changes after a version, until a deadline unless that is zero. It changes the request.
+func (r request) rest(version uint64, deadline time.Time) string {
+	r.query.Del("sendInitialEvents")
+	r.query.Del("resourceVersionMatch")
+	r.query.Set("resourceVersion", strconv.FormatUint(version, 10))
+	if !deadline.IsZero() {
+		seconds := max(1, (time.Until(deadline)+time.Second-1)/time.Second) // rounded up
+		r.query.Set("timeoutSeconds", strconv.Itoa(int(seconds)))
+	}
+	return r.path + "?" + r.query.Encode()
+}
