@@ -31,6 +31,7 @@ type Mover struct {
 	// away has, for each caller that was lately sent away, the time from which it counts as gone. Callers can share an account.
 	away        map[uint64][]time.Time
 	lastRound   time.Time
+	lastCallers int // in that round
 	credit      int
 	unevenSince time.Time // or zero
 	nextTrial   time.Time
@@ -42,7 +43,10 @@ func (m *Mover) Restart() { m.unevenSince = time.Time{} }
 // Round returns the indexes of the callers to send away now, given all that the gateway has.
 func (m *Mover) Round(now time.Time, callers []Caller, fits int, others []Load) (chosen []int) {
 	underWay := m.followDepartures(now, callers)
-	count, even := excess(Load{Connections: len(callers), Fits: fits}, others, underWay)
+	// The others' loads are up to a round old. If the gateway compared its newest with those, a crowd that comes evenly would look like its own excess.
+	own := Load{Connections: min(len(callers), m.lastCallers), Fits: fits}
+	m.lastCallers = len(callers)
+	count, even := excess(own, others, underWay)
 	if even {
 		m.unevenSince, m.credit = time.Time{}, 0
 		return nil

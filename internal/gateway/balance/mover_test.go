@@ -129,6 +129,23 @@ func TestARestartedGatewayHasItsShareWithinAMinute(t *testing.T) {
 	}
 }
 
+// Each gateway knows its own load sooner than the others', so a crowd that comes evenly makes each look the fullest to itself.
+func TestACrowdThatComesEvenlyMovesNobody(t *testing.T) {
+	for seed := range uint64(10) {
+		for _, takes := range []time.Duration{time.Second, 10 * time.Second} {
+			s := newSite(seed, "fewest", 400, 400, 400)
+			s.run(10 * time.Second)
+			for i := range 1200 {
+				s.returning = append(s.returning, returning{account: s.dice.Uint64(), at: s.now.Add(takes * time.Duration(i) / 1200)})
+			}
+			s.run(time.Minute)
+			if s.moves > 0 {
+				t.Errorf("with seed %d, %d were moved for a crowd that came over %v", seed, s.moves, takes)
+			}
+		}
+	}
+}
+
 func TestCallersThatComeStraightBackAreSeldomSentAway(t *testing.T) {
 	s := newSite(1, "none", 640, 0)
 	s.run(time.Hour)
