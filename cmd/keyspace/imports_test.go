@@ -119,7 +119,7 @@ var mayImport = map[string]string{
 	"finder":       "objects store upstream",
 	"direct":       "clearance finder topology",
 	"balance":      "",
-	"podstatus":    "",
+	"podstatus":    "gate watchstream",
 	"listgate":     "",
 	"watchlog":     "",
 	"served":       "room upstream watchlog watchstream",

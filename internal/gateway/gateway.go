@@ -6,7 +6,7 @@
 //	identity   finds out who calls
 //	apicall    sorts it
 //	room       bounds the memory that it holds
-//	podstatus  puts it off, if it is a crashing pod's status and the apiservers are busy
+//	podstatus  puts it off, if it is for the status of a pod whose workload floods the apiservers
 //	gate       holds it back while its like delay Leases
 //	listgate   holds it back, if it is a list, while its like cost too much
 //	direct     writes it to the store, if it is sure of it, with clearance, objects and store
@@ -121,6 +121,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 		go g.handler.directEvents.FollowLag(ctx, func() time.Duration { return max(g.front.Loops.Lag(), writer.EventLag()) })
 	}
 	go g.handler.brake.FollowLag(ctx, g.front.Loops.Lag)
+	go g.handler.tickPodTurns(ctx)
 	go g.balanceLoad(ctx)
 	go g.reload(ctx)
 	go g.beat(ctx)

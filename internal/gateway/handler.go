@@ -31,7 +31,7 @@ const (
 
 var (
 	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 128, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
-	// Pods that crash in a loop also have their statuses written. Those may delay Leases more than Events may, so Events give way first.
+	// Statuses may delay Leases more than Events may, so Events give way first.
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
@@ -69,7 +69,7 @@ func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
-		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(time.Now()), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	unsent
 	lost   // it was sent, and got no answer
 	failed // it was for a Lease, and an apiserver answered with 429 or a server error
-	putOff // it was for the status of a crashing pod, which its kubelet will send again
+	putOff // it was for the status of a pod whose workload floods, which its kubelet will send again
 	outcomes
 )
 
@@ -113,11 +113,15 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 			})
 		}
 	}
+	const seatsHelp, waitingHelp = "How many of a gate's requests may be under way at once.", "Requests that wait for a seat."
 	for name, of := range gates {
 		labels := prometheus.Labels{"gate": name}
-		gauge("keyspace_gateway_seats", "How many of a gate's requests may be under way at once.", labels, func() float64 { return float64(of.Stats().Seats) })
-		gauge("keyspace_gateway_waiting", "Requests that wait for a seat.", labels, func() float64 { return float64(of.Stats().Waiting) })
+		gauge("keyspace_gateway_seats", seatsHelp, labels, func() float64 { return float64(of.Stats().Seats) })
+		gauge("keyspace_gateway_waiting", waitingHelp, labels, func() float64 { return float64(of.Stats().Waiting) })
 	}
+	flooding := prometheus.Labels{"gate": "flooding_pods"}
+	gauge("keyspace_gateway_seats", seatsHelp, flooding, func() float64 { return float64(h.podTurns.Stats(time.Now()).Seats) })
+	gauge("keyspace_gateway_waiting", waitingHelp, flooding, func() float64 { return float64(h.podTurns.Stats(time.Now()).Waiting) })
 	for _, server := range g.apiservers.Servers() {
 		gauge("keyspace_gateway_apiserver_ready", "1 while an apiserver is ready and takes the gateway for a front proxy.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
 			return oneIf(server.Ready())

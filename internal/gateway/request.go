@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/listgate"
+	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
@@ -33,13 +34,13 @@ type request struct {
 	way      way
 	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
-	inTurn   bool           // it is for the status of a crashing pod whose turn has come
-	asksOnly bool           // an apiserver is to judge it, and the gateway to send its objects
-	writable bool           // directly, as far as its head tells
-	body     []byte         // once it is held
-	turn     *gate.Turn     // while it has a seat
-	read     *listgate.Read // once it has passed the gate of wide reads
-	pass     *gate.Pass     // while it is in a window
+	asksOnly bool            // an apiserver is to judge it, and the gateway to send its objects
+	writable bool            // directly, as far as its head tells
+	body     []byte          // once it is held
+	turn     *gate.Turn      // while it has a seat
+	podSeat  *podstatus.Seat // in place of that, if it is for a pod whose workload floods
+	read     *listgate.Read  // once it has passed the gate of wide reads
+	pass     *gate.Pass      // while it is in a window
 }
 
 // A way is how a request has come: as frames, or through net/http. The last step of a request is reply or forward.
@@ -84,7 +85,7 @@ func (r *request) gate() *gate.Gate {
 		return r.directEvents
 	case r.Kind == apicall.Event:
 		return r.events
-	case r.Kind == apicall.Status && r.caller.Node, r.inTurn:
+	case r.Kind == apicall.Status && r.caller.Node:
 		return r.statuses
 	case r.renews() && r.caller.Known, r.Kind == apicall.Lease && r.caller.Node, r.path == "/readyz":
 		return nil
@@ -114,10 +115,14 @@ func (r *request) tenant() string {
 
 // proceed serves a request that has its room, and whose body is held.
 func (r *request) proceed() {
-	if r.putsOffStatus() {
-		r.refuse(putOff, statusPutOff)
-		return
+	if r.ofPodStatus() {
+		r.judgeStatus()
+	} else {
+		r.joinGate()
 	}
+}
+
+func (r *request) joinGate() {
 	if g := r.gate(); g != nil {
 		g.Join(r.tenant(), r.caller.Account(), r.seated)
 	} else {
@@ -128,7 +133,7 @@ func (r *request) proceed() {
 // rejoin is for a request that the last gate has dropped.
 func (r *request) rejoin() {
 	if time.Since(r.began)+rejoinAfter+otherPolicy.Patience < longestDelay {
-		time.AfterFunc(rejoinAfter, r.proceed)
+		time.AfterFunc(rejoinAfter, r.joinGate)
 	} else {
 		r.send()
 	}
@@ -139,22 +144,13 @@ func (r *request) seated(turn *gate.Turn) {
 		r.rejoin()
 		return
 	}
-	if turn == nil && r.inTurn {
-		r.refuse(putOff, statusPutOff)
-		return
-	}
 	if r.turn = turn; turn == nil || r.abandoned() {
 		r.refuse(shed, apicall.Shed())
 		turn.Leave(false)
 		return
 	}
 	if r.Kind != apicall.Event {
-		podTurns, ofStatus := r.podTurns, r.Kind == apicall.Status
-		time.AfterFunc(longestSeat, func() {
-			if turn.Leave(true) && ofStatus {
-				podTurns.StatusWasSlow(time.Now())
-			}
-		})
+		time.AfterFunc(longestSeat, func() { turn.Leave(true) })
 	}
 	r.send()
 }
@@ -204,7 +200,8 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	}
 	r.metrics.served(r.Kind, result, time.Since(r.began))
 	r.callers.Answered(r.caller, status, r.renews())
-	r.turn.Leave(served && (!r.inTurn || r.Kind == apicall.Status)) // so is a GET among PATCHes
+	r.turn.Leave(served)
+	r.podTurns.Answered(time.Now(), r.podSeat, served)
 	r.pass.End(fromTheStore(status) && !query.Has("dryRun"))
 	if r.renews() && served {
 		r.renewed.Store(true)
@@ -212,6 +209,7 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	if r.renews() && served && from.General {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
+		r.podTurns.LeaseTook(took)
 		r.arrivals.LeaseTook(took)
 		r.others.LeaseTook(took)
 	}
@@ -231,6 +229,7 @@ var (
 // was not sent, or only reads: client-go also repeats a read when it loses its own connection.
 func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	r.turn.Leave(false)
+	r.podTurns.Answered(time.Now(), r.podSeat, false)
 	r.pass.End(false)
 	if errors.Is(err, errStoreRefused) {
 		r.metrics.count(r.Kind, shed)

@@ -9,39 +9,52 @@ import (
 	"testing"
 )
 
-func TestCrashingPodsStatusesArePutOffOnlyWhileOthersWait(t *testing.T) {
+func TestOnlyTheStatusesOfAFloodingWorkloadArePutOff(t *testing.T) {
 	t.Parallel()
-	const pod, repeat = "/api/v1/namespaces/shop/pods/crashing", `{"status":{"containerStatuses":[{"state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}}`
-	var reached atomic.Int64
+	const pods, repeat = "/api/v1/namespaces/shop/pods/", `{"status":{"containerStatuses":[{"state":{"waiting":{"reason":"CrashLoopBackOff"}}}]}}`
+	var reached, refused atomic.Int64
 	free := make(chan struct{})
 	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, pod) {
+		if strings.HasPrefix(r.URL.Path, pods+"crashing-") {
 			reached.Add(1)
-		} else if r.Method == http.MethodPatch {
+		} else if strings.HasPrefix(r.URL.Path, pods+"flooding-") {
 			<-free
 		}
 	})
-	node := r.node()
-	node.call("PATCH", pod+"/status", repeat).want(t, 200)
-	node.call("GET", pod, "").want(t, 200)
-	node.call("PATCH", pod+"/status", repeat).want(t, 200)
+	node, floods := r.node(), r.nodeNumber(1)
+	putOff := func(got answer) bool {
+		if got.status != http.StatusOK && (got.want(t, 429).header.Get("Retry-After") != "" || !strings.Contains(got.body, "put off")) {
+			t.Errorf("the refusal is %+v", got)
+		}
+		return got.status != http.StatusOK
+	}
+	for range 2 {
+		node.call("GET", pods+"crashing-a", "").want(t, 200)
+		node.call("PATCH", pods+"crashing-a/status", repeat).want(t, 200)
+	}
 
-	var others sync.WaitGroup
+	var flood sync.WaitGroup
+	var over atomic.Bool
 	for i := range 200 {
-		others.Go(func() {
-			node.call("PATCH", fmt.Sprint("/api/v1/namespaces/bank/pods/", i, "/status"), `{"status":{"phase":"Running"}}`)
+		flood.Go(func() {
+			for !over.Load() && putOff(floods.call("GET", fmt.Sprint(pods, "flooding-", i), "")) {
+				refused.Add(1)
+			}
 		})
 	}
-	eventually(t, "statuses to wait", func() bool { return r.handler.statuses.Stats().Waiting > 100 })
-	for _, refusal := range []answer{node.call("GET", pod, ""), node.call("PATCH", pod+"/status", repeat)} {
-		if refusal.want(t, 429).header.Get("Retry-After") != "" || !strings.Contains(refusal.body, "put off") || reached.Load() != 3 {
-			t.Errorf("the refusal is %+v, and the apiserver has had %d requests for the pod", refusal, reached.Load())
-		}
-	}
-	node.call("GET", "/api/v1/namespaces/shop/pods/healthy", "").want(t, 200)
-	r.nodeNumber(1).call("GET", pod, "").want(t, 200)
+	eventually(t, "the flood to be put off", func() bool { return refused.Load() > 0 })
+	eventually(t, "the crashing pod to be put off", func() bool {
+		before := reached.Load()
+		return putOff(node.call("GET", pods+"crashing-a", "")) && reached.Load() == before
+	})
+	node.call("GET", pods+"healthy-a", "").want(t, 200)
+	node.call("PATCH", pods+"healthy-a/status", `{"status":{"phase":"Running"}}`).want(t, 200)
+	r.nodeNumber(2).call("GET", pods+"crashing-a", "").want(t, 200)
+	r.node().call("GET", pods+"crashing-a", "").want(t, 200) // since on its new connection it may come from another gateway
+
+	over.Store(true)
 	close(free)
-	others.Wait()
-	eventually(t, "the pod's turn", func() bool { return node.call("GET", pod, "").status == 200 })
-	node.call("PATCH", pod+"/status", repeat).want(t, 200)
+	flood.Wait()
+	eventually(t, "the flooding workload's turn", func() bool { return !putOff(floods.call("GET", pods+"flooding-0", "")) })
+	floods.call("PATCH", pods+"flooding-0/status", repeat).want(t, 200)
 }

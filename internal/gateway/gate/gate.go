@@ -51,8 +51,7 @@ type Gate struct {
 
 // New returns an empty gate.
 func New(p Policy) *Gate {
-	now := time.Now()
-	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
+	g := &Gate{level: p.Level, backlog: p.Backlog, began: lastRest(time.Now()), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
 	g.seats = seats{mostOverdue: p.MostOverdue, overdueIn: map[string]int{}, marks: map[string]mark{}}
 	g.queue.Grace = p.Patience
 	return g

@@ -56,6 +56,9 @@ func newLimit(p Policy) limit {
 	return l
 }
 
+// lastRest returns when the latest rest began, with now's reading of the monotonic clock.
+func lastRest(now time.Time) time.Time { return now.Add(-now.Sub(now.Truncate(restEvery))) }
+
 // open returns how many seats may be in use.
 func (l *limit) open(now time.Duration) int {
 	if !l.lifted && now%restEvery < min(shortestRest+l.own.base, restEvery/4) {

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"slices"
 	"time"
+
+	corev1 "k8s.io/api/core/v1"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // stored status, but the list of containers comes whole if anything in it differs.
 type patch struct {
 	Status struct {
-		Phase                                    string
+		Phase                                    corev1.PodPhase
 		Conditions                               []condition
 		InitContainerStatuses, ContainerStatuses []container
 	}
@@ -44,10 +46,10 @@ type change struct {
 	// tellsOfContainers says that the patch has the pod's containers, and crashing that one of them is in a loop of failures.
 	tellsOfContainers, crashing bool
 	unreadyContainer            bool
-	phase, toReady, toUnready   bool
+	toReady, toUnready, ends    bool
 }
 
-// changeOf takes what it cannot read for a change of nothing that it knows, which is never put off.
+// changeOf takes what it cannot read for a change of nothing that it knows.
 func changeOf(body []byte, now time.Time) change {
 	var p patch
 	if json.Unmarshal(body, &p) != nil {
@@ -58,14 +60,11 @@ func changeOf(body []byte, now time.Time) change {
 		tellsOfContainers: len(containers) > 0,
 		crashing:          slices.ContainsFunc(containers, func(c container) bool { return c.crashing(now) }),
 		unreadyContainer:  slices.ContainsFunc(containers, func(c container) bool { return !c.Ready }),
-		phase:             p.Status.Phase != "",
+		ends:              p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed,
 		toReady:           slices.Contains(p.Status.Conditions, condition{"Ready", "True"}),
 		toUnready:         slices.Contains(p.Status.Conditions, condition{"Ready", "False"}),
 	}
 }
-
-// canWait is false for a pod that becomes unready, which must get no more traffic. A crashing pod that becomes ready will soon be unready again.
-func (c change) canWait() bool { return c.crashing && !c.phase && !c.toUnready }
 
 var failingReasons = []string{"CrashLoopBackOff", "ImagePullBackOff", "ErrImagePull", "RunContainerError", "CreateContainerError", "CreateContainerConfigError"}
 

@@ -3,7 +3,6 @@ package podstatus
 import (
 	"encoding/json"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -49,149 +48,128 @@ func between(stored, current corev1.PodStatus) []byte {
 	return must(strategicpatch.CreateTwoWayMergePatch(must(json.Marshal(corev1.Pod{Status: stored})), must(json.Marshal(corev1.Pod{Status: current})), corev1.Pod{}))
 }
 
+// A state is one of the statuses below.
+type state int
+
+const (
+	pending state = iota
+	creating
+	unready
+	stopped
+	healthy
+	crashed
+	backingOff
+	restarted
+	restartedReady
+	recovered
+	states
+)
+
 var (
 	none, crash = corev1.ContainerState{}, ran(time.Second, 1)
 
-	creating       = status(corev1.PodPending, false, waiting("ContainerCreating"), none)
-	healthy        = status(corev1.PodRunning, true, runningFor(0), none)
-	crashed        = status(corev1.PodRunning, false, crash, crash)
-	backingOff     = status(corev1.PodRunning, false, waiting("CrashLoopBackOff"), crash)
-	restarted      = status(corev1.PodRunning, false, runningFor(time.Second), crash)
-	restartedReady = status(corev1.PodRunning, true, runningFor(time.Second), crash)
-	recovered      = status(corev1.PodRunning, true, runningFor(time.Minute), crash)
+	statuses = [states]corev1.PodStatus{
+		pending:        {Phase: corev1.PodPending},
+		creating:       status(corev1.PodPending, false, waiting("ContainerCreating"), none),
+		unready:        status(corev1.PodRunning, false, runningFor(0), none),
+		stopped:        status(corev1.PodFailed, false, crash, crash),
+		healthy:        status(corev1.PodRunning, true, runningFor(0), none),
+		crashed:        status(corev1.PodRunning, false, crash, crash),
+		backingOff:     status(corev1.PodRunning, false, waiting("CrashLoopBackOff"), crash),
+		restarted:      status(corev1.PodRunning, false, runningFor(time.Second), crash),
+		restartedReady: status(corev1.PodRunning, true, runningFor(time.Second), crash),
+		recovered:      status(corev1.PodRunning, true, runningFor(time.Minute), crash),
+	}
+
+	// A pod that comes back to the same state has new times in its container's status.
+	changesBetween = func() (changes [states][states]change) {
+		for from := range states {
+			for to := range states {
+				stored := *statuses[from].DeepCopy()
+				for i := range stored.ContainerStatuses {
+					stored.ContainerStatuses[i].ContainerID = "earlier"
+				}
+				changes[from][to] = changeOf(between(stored, statuses[to]), start)
+			}
+		}
+		return changes
+	}()
 )
 
-func TestOnlyRepeatsOfACrashCanWait(t *testing.T) {
+// flooded returns Turns whose seats are all taken, so that they put off what can be put off.
+func flooded() *Turns {
+	turns := NewTurns(start)
+	turns.seats.seated = 1 << 20
+	return turns
+}
+
+// passes reports whether a GET on that connection passes at once.
+func passes(turns *Turns, pod Pod, connection int64) (passed bool) {
+	turns.Get(start, pod, connection, 0, func(_ *Seat, passes bool) { passed = passes })
+	return passed
+}
+
+var web = PodOf(1, "shop", "web-5d9c7b-x7k2p")
+
+func TestOnlyAPodThatIsStoredAsCrashingIsPutOff(t *testing.T) {
 	initializing := corev1.PodStatus{Phase: corev1.PodPending, InitContainerStatuses: []corev1.ContainerStatus{{State: runningFor(0)}}}
 	initialized, initCrashed := *initializing.DeepCopy(), *initializing.DeepCopy()
 	initialized.InitContainerStatuses[0].State, initCrashed.InitContainerStatuses[0].State = ran(time.Second, 0), crash
+	s := statuses
 	for name, c := range map[string]struct {
-		patch []byte
-		want  bool
+		patch  []byte
+		putOff bool
 	}{
-		"a new pod":                     {between(corev1.PodStatus{Phase: corev1.PodPending}, creating), false},
-		"a pod that starts":             {between(creating, healthy), false},
-		"one that has crashed by then":  {between(creating, crashed), false},
-		"one that becomes unready":      {between(restartedReady, crashed), false},
-		"one that has recovered":        {between(backingOff, recovered), false},
-		"one that ends":                 {between(backingOff, status(corev1.PodFailed, false, crash, crash)), false},
-		"a restart after days":          {between(crashed, status(corev1.PodRunning, true, runningFor(0), ran(48*time.Hour, 137))), false},
+		"a new pod":                     {between(s[pending], s[creating]), false},
+		"a pod that starts":             {between(s[creating], s[healthy]), false},
+		"one that becomes unready":      {between(s[restartedReady], s[crashed]), false},
+		"one that has recovered":        {between(s[backingOff], s[recovered]), false},
+		"one that ends":                 {between(s[backingOff], s[stopped]), false},
+		"a restart after days":          {between(s[crashed], status(corev1.PodRunning, false, runningFor(0), ran(48*time.Hour, 137))), false},
+		"a restart with no probe":       {between(s[backingOff], s[restartedReady]), false},
 		"an init container that ends":   {between(initializing, initialized), false},
 		"what is no patch":              {[]byte(`[{"op": "add"}]`), false},
-		"a back-off":                    {between(crashed, backingOff), true},
-		"a restart":                     {between(backingOff, restarted), true},
-		"a restart with no probe":       {between(backingOff, restartedReady), true},
-		"another crash":                 {between(restarted, crashed), true},
-		"a loop of successes":           {between(restarted, status(corev1.PodRunning, false, ran(0, 0), ran(0, 0))), true},
+		"a first crash":                 {between(s[creating], s[crashed]), true},
+		"a back-off":                    {between(s[crashed], s[backingOff]), true},
+		"a restart":                     {between(s[backingOff], s[restarted]), true},
+		"another crash":                 {between(s[restarted], s[crashed]), true},
+		"a loop of successes":           {between(s[restarted], status(corev1.PodRunning, false, ran(0, 0), ran(0, 0))), true},
 		"an init container's crash":     {between(initializing, initCrashed), true},
-		"an image that cannot be found": {between(creating, status(corev1.PodPending, false, waiting("ImagePullBackOff"), none)), true},
+		"an image that cannot be found": {between(s[creating], status(corev1.PodPending, false, waiting("ImagePullBackOff"), none)), true},
 	} {
-		if got := changeOf(c.patch, start).canWait(); got != c.want {
-			t.Errorf("%s can wait: %v, with %s", name, got, c.patch)
+		turns := flooded()
+		turns.Patch(start, web, 1, c.patch)
+		if passes(turns, web, 1) == c.putOff {
+			t.Errorf("after %s, the next GET passes: %v. The patch was %s", name, c.putOff, c.patch)
 		}
 	}
 }
 
-func busy() int { return calmQueue + 1 }
-func idle() int { return 0 }
-
-// Whatever is put off, and whichever patches that pass then fail, nothing may hide that a ready pod has become unready.
+// Whichever patches fail, and whatever the node sends through another gateway, nothing may hide that a ready pod has become unready.
 func TestAPodThatIsStoredAsReadyIsNeverKeptSo(t *testing.T) {
-	states := []corev1.PodStatus{healthy, crashed, backingOff, restarted, restartedReady, recovered}
-	patches := map[[2]int][]byte{}
-	for from := range states {
-		for to := range states {
-			patches[[2]int{from, to}] = between(states[from], states[to])
-		}
-	}
-	ready := func(state int) bool { return states[state].ContainerStatuses[0].Ready }
-	putOffGets := 0
+	putOff := 0
 	for seed := range uint64(200) {
-		dice, turns, stored := rand.New(rand.NewPCG(seed, 0)), NewTurns(), 0
+		dice, turns, stored, connection := rand.New(rand.NewPCG(seed, 0)), flooded(), healthy, int64(1)
 		for step := range 50 {
-			current, queued := dice.IntN(len(states)), []func() int{busy, busy, idle}[dice.IntN(3)]
-			verdict := turns.Get(start, 1, queued)
-			if verdict == PutOff {
-				putOffGets++
-			} else if current != stored {
-				verdict = turns.Patch(start, 1, patches[[2]int{stored, current}], queued)
+			current := healthy + state(dice.IntN(int(states-healthy)))
+			if !passes(turns, web, connection) {
+				putOff++
+				if statuses[stored].ContainerStatuses[0].Ready {
+					t.Fatalf("seed %d put off step %d, from state %d to %d", seed, step, stored, current)
+				}
 			}
-			if verdict == PutOff && ready(stored) && !ready(current) {
-				t.Fatalf("seed %d put off step %d, from state %d to %d", seed, step, stored, current)
-			}
-			if verdict != PutOff && dice.IntN(4) > 0 {
+			switch dice.IntN(6) { // a pod that was put off has had its turn by now
+			case 0: // elsewhere
+				stored, connection = current, connection+1
+			case 1: // in vain
+				turns.take(start, web, connection, changesBetween[stored][current])
+			default:
+				turns.take(start, web, connection, changesBetween[stored][current])
 				stored = current
 			}
 		}
 	}
-	if putOffGets == 0 {
+	if putOff == 0 {
 		t.Error("no GET was put off")
-	}
-}
-
-func TestABurstInACalmClusterPasses(t *testing.T) {
-	turns := NewTurns()
-	for pod := range Pod(calmQueue) {
-		if turns.Patch(start, pod, between(crashed, backingOff), func() int { return int(pod) }) != InTurn {
-			t.Fatal("a status was put off behind", pod)
-		}
-	}
-}
-
-// A tenth of the pods try ten times as often as the rest, as those of a busy node do. The apiservers take 100 statuses a second.
-func TestCrashingPodsTakeFairTurnsAndAreSoonRightAfterAFlood(t *testing.T) {
-	const pods, step, service, flood = 2000, 5 * time.Millisecond, 10 * time.Millisecond, 3 * time.Minute
-	dice, turns, patch := rand.New(rand.NewPCG(1, 0)), NewTurns(), between(crashed, backingOff)
-	var free time.Duration // from when the apiservers have a seat
-	var passed [pods]int
-	var right [pods]bool
-	phases := dice.Perm(pods)
-	now := time.Duration(0)
-	for ; now < flood || slices.Contains(right[:], false) && now < flood+time.Hour; now += step {
-		queued := func() int { return int(max(0, free-now) / service) }
-		tick := int(now / step)
-		trying := []int{phases[tick%pods]}
-		if now < flood {
-			trying = append(trying, dice.IntN(pods/10))
-		}
-		for _, pod := range trying {
-			if right[pod] = right[pod] && now >= flood; right[pod] || turns.Get(start.Add(now), Pod(pod), queued) == PutOff ||
-				turns.Patch(start.Add(now), Pod(pod), patch, queued) == PutOff {
-				continue
-			}
-			free, right[pod] = max(free, now)+service, now >= flood
-			if flood/3 < now && now < flood {
-				passed[pod]++
-			}
-		}
-	}
-	mean := func(counts []int) (sum float64) {
-		for _, count := range counts {
-			sum += float64(count) / float64(len(counts))
-		}
-		return sum
-	}
-	eager, others, used := mean(passed[:pods/10]), mean(passed[pods/10:]), mean(passed[:])*pods/float64(flood*2/3/service)
-	t.Logf("eager pods had %.1f turns and others %.1f, at least %d. The apiservers were %.0f%% used, and all were right %v after the flood", eager, others, slices.Min(passed[:]), 100*used, now-flood)
-	if eager > 2*others || slices.Min(passed[:]) == 0 || used < 0.7 || now-flood > time.Minute {
-		t.Error("that is unfair, wasteful or slow")
-	}
-}
-
-func TestSlowAPIServersLeaveCrashingPodsOnlyATrickleOfTurns(t *testing.T) {
-	const pods, long = 1000, time.Minute
-	turns, patch, passed := NewTurns(), between(crashed, backingOff), 0
-	for range manySlow {
-		turns.StatusWasSlow(start)
-	}
-	for i := range int(long / (10 * time.Millisecond)) {
-		now := start.Add(time.Duration(i) * 10 * time.Millisecond)
-		turns.StatusWasSlow(now)
-		if turns.Patch(now, Pod(i%pods), patch, idle) != PutOff {
-			passed++
-		}
-	}
-	if passed == 0 || passed > int(long/turnAtLeastEvery) {
-		t.Errorf("%d statuses passed", passed)
 	}
 }
