@@ -31,7 +31,7 @@ type framed struct {
 	stream  *h2.Stream
 	watched func()           // or nil
 	pods    *podstatus.Watch // or nil
-	unread  *unreadBytes     // of a watch, or nil
+	unread  *unreadBytes     // of a watch or a node's other call, or nil
 	leave   context.CancelFunc
 
 	servable   *served.Read // or nil
@@ -73,6 +73,9 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	f.claimed = f.claim(holds)
 	if f.Kind == apicall.Watch { // which takes room for its answer only while its caller is behind
 		f.claimed.Bytes, f.unread = holds, &unreadBytes{room: h.room, claim: f.answerClaim(room.UnreadWatch)}
+	}
+	if f.Kind == apicall.Other { // likewise, since every node may have one waiting at slow apiservers
+		f.claimed.Bytes, f.unread = holds, &unreadBytes{room: h.room, claim: f.answerClaim(room.Request)}
 	}
 	if !h.room.Take(f.claimed) {
 		h.metrics.count(f.Kind, noRoom)
@@ -120,6 +123,8 @@ func (f *framed) Gone() {
 func (f *framed) Released() {
 	if f.room.Give(f.claimed); f.watched != nil {
 		f.watched()
+	}
+	if f.unread != nil {
 		f.unread.close()
 	}
 	if f.listAnswer.Bytes > 0 {
@@ -164,6 +169,10 @@ func (f *framed) Received(data []byte, last bool) {
 		f.passEvents(data, last)
 		return
 	}
+	if f.Kind == apicall.Other {
+		f.passAnswer(data, last)
+		return
+	}
 	if held := f.held; held != nil {
 		switch held.Body = append(held.Body, data...); {
 		case !last && len(held.Body) < apicall.MostRefusalBytes:
@@ -202,6 +211,23 @@ func (f *framed) passEvents(data []byte, last bool) {
 		f.stream.Truncate(apicall.ShortestWatch - time.Since(f.began))
 		f.relay.Load().Cancel()
 	}
+}
+
+// passAnswer gives an answer up if there is no room to hold it until the caller has taken it. To the caller that is as if the connection had broken.
+func (f *framed) passAnswer(data []byte, last bool) {
+	if f.cut {
+		return
+	}
+	f.unread.add(len(data))
+	if !f.unread.haveRoom() {
+		f.cut = true
+		f.metrics.count(f.Kind, noRoom)
+		f.stream.Abort()
+		f.relay.Load().Cancel()
+		return
+	}
+	f.stream.Write(data, last)
+	f.flushStream(last)
 }
 
 // flushStream leaves an answer that cannot be a stream to go in one write, at its end.

@@ -13,6 +13,7 @@ import (
 
 	dto "github.com/prometheus/client_model/go"
 
+	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/room"
 )
 
@@ -189,4 +190,57 @@ func TestAWatchThatIsBehindAtOnceIsNotEndedWithinASecond(t *testing.T) {
 		t.Errorf("it ended after %v with %v, so an informer that has had no whole event lists again", took, err)
 	}
 	eventually(t, "its room to be free", func() bool { return r.handler.room.Full() == full })
+}
+
+func TestNodesCallsThatWaitAtAnAPIServerTakeLittleRoom(t *testing.T) {
+	t.Parallel()
+	const calls = 400 // which would fill the room twice with a window for each answer
+	r := newRig(t)
+	r.options.Memory = 64 << 20
+	free := make(chan struct{})
+	a := r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/token") {
+			<-free
+		}
+	})
+	r.start(a)
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer close(free)
+	for i := range 10 {
+		node := r.nodeNumber(i)
+		for range calls / 10 {
+			all.Go(func() { node.call("POST", "/api/v1/namespaces/shop/serviceaccounts/default/token", "{}").want(t, 200) })
+		}
+	}
+	eventually(t, "the calls to arrive", func() bool { return a.served.Load() == calls || t.Failed() })
+	r.node().call("POST", eventPath, "a").want(t, 200)
+}
+
+func TestNodesAnswersThatAreNotReadStayWithinTheRoom(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.options.Memory = 16 << 20
+	r.start(r.apiserver(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, 1<<20)) }))
+	node, began := r.slowNode(0), []*http.Response{}
+	for range 40 {
+		response, err := node.RoundTrip(node.request("GET", "/api/v1/namespaces/shop/secrets/large", nil)) //nolint:bodyclose // it is, below
+		if err == nil {
+			began = append(began, response) //nolint:bodyclose // likewise
+		}
+	}
+	r.node().call("GET", "/api/v1/namespaces/shop/secrets/large", "").want(t, 200)
+	var givenUp dto.Metric
+	eventually(t, "answers to be given up", func() bool {
+		_ = r.handler.metrics.counters[apicall.Other][noRoom].Write(&givenUp) // a counter's cannot fail
+		return givenUp.GetCounter().GetValue() >= 20
+	})
+	for _, response := range began {
+		body, err := io.ReadAll(response.Body)
+		if err == nil && response.StatusCode == http.StatusOK && len(body) != 1<<20 {
+			t.Errorf("an answer ended well after %d bytes", len(body))
+		}
+		response.Body.Close()
+	}
+	eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
 }

@@ -6,7 +6,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/room"
 )
 
-// unreadBytes counts what the gateway holds of a watch's answer, and has room for it only while there is any.
+// unreadBytes counts what the gateway holds of an answer, and has room for it only while there is any.
 // Nearly all watches hold nothing nearly all the time. It is safe for concurrent use.
 type unreadBytes struct {
 	room  *room.Room
