@@ -14,6 +14,15 @@ No existing test gained a skip, a replay or a longer limit. Two new ones skip th
 | `forgotten_test.go` and `forgottenparts_test.go`, on a holder's memory of 4,096 expired parts | Deleted | **Justified for routers,** which no longer ask. The state still keeps that memory in version 10, for old logs. `expiredparts_test.go` and two tests of rejoining cover it, but none overflows it in a log that f84e26c8 wrote |
 | `TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry` | 22ef8551 stands in place of 5fccd61 | One release is swapped for another, though both could run |
 
+### All four have been mended
+
+| Loss | Now |
+|---|---|
+| The repeats | Gone, and so is one in the fixture of the snapshot's tests. The five tests then ran 20 times each on three cores, and 99 runs passed. One got `no leader` for its Revoke, at a load average of 230 from other work on the machine. In its logs the ordering group and both healthy stripes lose their leaders within four seconds, as "silent" or with a "slower disk". So it was a stall of the whole machine, and the stripe that was away had no part in it |
+| Imports | The writers on etcd also put and delete keys outside `/registry/`, which are deleted before the export |
+| The memory of expired parts | `TestALogOfVersion10ForgetsThePartsThatItForgotThen` overflows it. Its expected values, with a hash of the snapshot, come from running it on f84e26c8 |
+| Going back | Both releases run |
+
 ## A rule has changed
 
 | Rule | Tests | Verdict |

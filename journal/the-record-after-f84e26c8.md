@@ -62,4 +62,10 @@ The changes for tight disks, long replays and lists came last. They had only one
 | The times of failovers, and health by commit progress | **Not checked** |
 | The gateway puts off only crashing pods, and admits lists by cost | **Not checked** |
 
-Three fixes were only read: the refusal of an unsure `create_revision`, a denial's wait after every process has restarted, and a machine that returns during a recovery.
+## Three fixes that were tried later
+
+| Fix | What was tried | Result |
+|---|---|---|
+| An unsure `create_revision` | Nine shapes of Txn, Proclaim and Resign. After a recovery, also of an unfinalized f84e26c8, and then after an update, a compaction, a restart, a second recovery, a restore, and a change to three stripes and back | All were refused. A pair of compares, "over r-1" and "under r+1", passes. It names no unsure revision, and no known client sends it |
+| A denial's wait | Just after a drop: a kill of the replicas, a kill of every process but the supervisors, a full restart, and one beside a machine whose supervisor was frozen, so that its old replica had not seen the drop | `apply` returned 22 s or more after the drop, each time |
+| A machine that returns during a recovery | 18 returns at random moments under a writer, during changes from 1 to 2, 2 to 3 and 2 to 1 stripes. Six came within 1.5 s after the log was forced | None of 1,964 acknowledged writes was lost, and the shard became ready. If the machine was back within the command's wait, nothing was forced. In three such runs the command exited 1, since it looked for the old stripes, though the shard served |

@@ -2,48 +2,18 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/faults"
 )
-
-// untilAdmitted repeats a write while it is refused, as it is when a shard's disk stalls. A refused write was not applied.
-func untilAdmitted(t *testing.T, write func() error) {
-	t.Helper()
-	var err error
-	eventually(t, "a write to be admitted", func() bool {
-		err = rpctypes.Error(write())
-		return !errors.Is(err, rpctypes.ErrTooManyRequests) && !errors.Is(err, rpctypes.ErrNoLeader)
-	})
-	must(t, err)
-}
-
-func revokeAdmitted(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
-	t.Helper()
-	untilAdmitted(t, func() error { return revokeOnce(within(t), client, id) })
-}
-
-func putAdmitted(t *testing.T, client *clientv3.Client, key string, options ...clientv3.OpOption) (revision int64) {
-	t.Helper()
-	untilAdmitted(t, func() error {
-		done, err := client.Put(within(t), key, "", options...)
-		if err == nil {
-			revision = done.Header.Revision
-		}
-		return err
-	})
-	return revision
-}
 
 func TestNoRevisionAfterALeasesEndHasItsKeyInAStripeThatWasAway(t *testing.T) {
 	t.Parallel()
@@ -54,17 +24,17 @@ func TestNoRevisionAfterALeasesEndHasItsKeyInAStripeThatWasAway(t *testing.T) {
 	defer stopRenewing()
 	_, err := client.KeepAlive(renewing, expiring)
 	must(t, err)
-	putAdmitted(t, client, keyInStripe(1, 0), clientv3.WithLease(revoked))
-	putAdmitted(t, client, keyInStripe(1, 1), clientv3.WithLease(expiring))
+	put(t, client, keyInStripe(1, 0), "", clientv3.WithLease(revoked))
+	put(t, client, keyInStripe(1, 1), "", clientv3.WithLease(expiring))
 	cluster.Pause("events-s1-1")
 	time.Sleep(2 * time.Second) // until the stripe counts as away
 	stopRenewing()
-	revokeAdmitted(t, client, revoked)
+	must(t, revokeOnce(within(t), client, revoked))
 	cluster.WaitFor("the lease to expire", func(adminapi.Status) bool {
 		left, err := client.TimeToLive(within(t), expiring)
 		return err == nil && left.TTL == -1
 	})
-	later := putAdmitted(t, client, keyInStripe(0, 0))
+	later := put(t, client, keyInStripe(0, 0), "")
 	cluster.Resume("events-s1-1")
 	for _, key := range []string{keyInStripe(1, 0), keyInStripe(1, 1)} {
 		expectServed(t, client, clientv3.OpGet(key))
@@ -92,12 +62,12 @@ func TestAStripesLastReplicaDeletesKeysAtTheRevokesRevision(t *testing.T) {
 	revokeWithoutQuorum := func(client *clientv3.Client) error {
 		id := grant(t, client, 600)
 		expectServed(t, client, clientv3.OpPut(stranded, "", clientv3.WithLease(id)))
-		last := putAdmitted(t, client, spared, clientv3.WithLease(id))
+		last := put(t, client, spared, "", clientv3.WithLease(id))
 		_, followers := replicasOfStripe(cluster, 1)
 		cluster.Kill(followers...)
 		time.Sleep(2 * time.Second) // until the stripe counts as away
-		revokeAdmitted(t, client, id)
-		later := putAdmitted(t, client, keyInStripe(2, 0))
+		must(t, revokeOnce(within(t), client, id))
+		later := put(t, client, keyInStripe(2, 0), "")
 		heard := nextEvents(t, reader.Watch(within(t), events, clientv3.WithPrefix(), clientv3.WithRev(last+1)), 2)
 		cluster.Restart(followers...)
 		cluster.WaitReady()
@@ -128,9 +98,9 @@ func TestANewRouterFollowsAStripesLastReplica(t *testing.T) {
 	cluster.Restart(routers...)
 	expectServed(t, client, clientv3.OpGet(keyInStripe(1, 0), clientv3.WithSerializable()))
 	expectServed(t, client, clientv3.OpPut(keyInStripe(0, 0), ""))
-	before := putAdmitted(t, client, keyInStripe(0, 0))
-	revokeAdmitted(t, client, id)
-	putAdmitted(t, client, keyInStripe(0, 0))
+	before := put(t, client, keyInStripe(0, 0), "")
+	must(t, revokeOnce(within(t), client, id))
+	put(t, client, keyInStripe(0, 0), "")
 	next := nextEvents(t, client.Watch(within(t), events, clientv3.WithPrefix(), clientv3.WithRev(before+1)), 1)[0]
 	if next.Type != clientv3.EventTypeDelete || string(next.Kv.Key) != keyInStripe(1, 0) {
 		t.Errorf("after a Revoke, a watch first got %v", next)
@@ -142,14 +112,15 @@ func TestAWatchWaitsForALeasesEndWhileAStripesLastReplicaCannotHearOfIt(t *testi
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}, Faults: true})
 	client := cluster.Client("events")
 	id := grant(t, client, 600)
-	last := putAdmitted(t, client, keyInStripe(1, 0), clientv3.WithLease(id))
+	expectServed(t, client, clientv3.OpPut(keyInStripe(1, 0), "", clientv3.WithLease(id)))
+	last := get(t, client, keyInStripe(1, 0)).Kvs[0].ModRevision
 	survivor, followers := replicasOfStripe(cluster, 1)
 	switches := faults.For(filepath.Join(cluster.Dir, "run"), survivor)
 	must(t, switches.Set(faults.Unordered))
 	cluster.Kill(followers...)
 	time.Sleep(2 * time.Second) // until the stripe counts as away
-	revokeAdmitted(t, client, id)
-	later := putAdmitted(t, client, keyInStripe(0, 0))
+	must(t, revokeOnce(within(t), client, id))
+	later := put(t, client, keyInStripe(0, 0), "")
 	watch := client.Watch(t.Context(), events, clientv3.WithPrefix(), clientv3.WithRev(last+1))
 	expectSilence(t, watch)
 	must(t, switches.Set())

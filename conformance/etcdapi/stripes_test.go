@@ -146,7 +146,7 @@ func TestAStripeThatIsDownStopsOnlyItsKeys(t *testing.T) {
 
 	_, err := client.Revoke(within(t), lease)
 	must(t, err)
-	written = putAdmitted(t, client, keyInStripe(2, 0))
+	written = put(t, client, keyInStripe(2, 0), "v")
 	if n := get(t, client, spared).Count; n != 0 {
 		t.Error("the key of a revoked lease is left in a stripe that is up")
 	}

@@ -32,6 +32,9 @@ const (
 	events = "/registry/events/"
 	bump   = 2_000_000_000
 
+	// elsewhere has keys that are no objects of Kubernetes. An import takes them, and a live export does not.
+	elsewhere = "/elsewhere/"
+
 	// object begins a value that a move takes for one of Kubernetes', if its key is under /registry/.
 	object = "k8s\x00"
 )
@@ -79,7 +82,7 @@ func (s store) of(key string) *clientv3.Client {
 
 func (s store) contents(t *testing.T) map[string]*mvccpb.KeyValue {
 	all := map[string]*mvccpb.KeyValue{}
-	for _, prefix := range prefixes {
+	for _, prefix := range append([]string{elsewhere}, prefixes...) {
 		for _, kv := range must(s.of(prefix).Get(t.Context(), prefix, clientv3.WithPrefix()))(t).Kvs {
 			all[string(kv.Key)] = kv
 		}
@@ -136,11 +139,15 @@ func (s store) churn(t *testing.T, writers int, stops bool) *churn {
 	var running sync.WaitGroup
 	c := &churn{stops: stops, acked: map[string]string{}, stop: func() { cancel(); running.Wait() }}
 	t.Cleanup(c.stop)
+	written := prefixes
+	if stops {
+		written = append([]string{elsewhere}, prefixes...)
+	}
 	for writer := range writers {
 		random := rand.New(rand.NewPCG(uint64(writer), 1))
 		running.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
-				key := fmt.Sprintf("%sns-%d/writer-%d", prefixes[random.IntN(len(prefixes))], random.IntN(200), writer)
+				key := fmt.Sprintf("%sns-%d/writer-%d", written[random.IntN(len(written))], random.IntN(200), writer)
 				op := clientv3.OpPut(key, fmt.Sprint(object, time.Now(), n))
 				if random.IntN(4) == 0 {
 					op = clientv3.OpDelete(key)

@@ -69,6 +69,7 @@ func moveThereAndBack(t *testing.T, layout string) {
 		t.Errorf("a repeated import says: %s", output)
 	}
 
+	must(ours.main.Delete(t.Context(), elsewhere, clientv3.WithPrefix()))(t)
 	main, second = cluster.StartEtcd(bump), cluster.StartEtcd(bump)
 	fresh := store{cluster.Dial(nil, main), cluster.Dial(nil, second)}
 	exporting := []string{"export", "--to", main, "--override", events + "=" + second, "--cut-over"}
@@ -175,6 +176,7 @@ func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 		t.Fatal("the imported keys differ")
 	}
 
+	must(ours.main.Delete(t.Context(), elsewhere, clientv3.WithPrefix()))(t)
 	endpoint = cluster.StartEtcd(bump)
 	fresh := single(cluster.Dial(nil, endpoint))
 	writes = ours.startChurn(t, 2)

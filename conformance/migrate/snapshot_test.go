@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
 	"golang.org/x/sync/errgroup"
@@ -35,12 +33,8 @@ func (s store) fillSingly(t *testing.T, objects, size int) {
 	for i := range objects {
 		key := fmt.Sprintf("%sns-%d/object-%d", prefixes[i%len(prefixes)], i%50, i)
 		writers.Go(func() error {
-			for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-				_, err := s.of(key).Put(t.Context(), key, object+key+strings.Repeat("x", size))
-				if !errors.Is(err, rpctypes.ErrTooManyRequests) || time.Since(began) > harness.Patience { // a starved shard sheds load
-					return err
-				}
-			}
+			_, err := s.of(key).Put(t.Context(), key, object+key+strings.Repeat("x", size))
+			return err
 		})
 	}
 	must(0, writers.Wait())(t)

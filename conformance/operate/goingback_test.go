@@ -14,7 +14,7 @@ import (
 
 func TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.Version9Release} {
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.LastRelease, harness.Version9Release} {
 		t.Run(release, func(t *testing.T) {
 			old := harness.Release(t, release)
 			u := startUpgrade(t, old)
