@@ -84,6 +84,7 @@ func addPodFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 	flags.IntVar(&o.Workload.Mounts, "mounts", 1, "how many ConfigMaps each pod uses, and how many Secrets. With more, fewer pods make as many watches")
 	flags.Float64Var(&o.Load.Pods.ReadinessRate, "readiness-changes", 20, "how often a second some healthy pod loses or regains its readiness")
 	flags.StringVar(&o.Load.Pods.AgentPath, "agents-read", "/api/v1/pods", "what each node's agent reads in the case agents")
+	flags.DurationVar(&o.Load.Pods.AgentPause, "agents-pause", time.Second, "how long it waits after each read")
 	flags.Float64Var(&o.Load.StreamingShare, "streaming-lists", 0.5, "the share of the nodes that begin their watches with sendInitialEvents, and not with a list")
 }
 

@@ -16,9 +16,6 @@ import (
 // AgentReads is the flow of the reads by an agent that runs on every node. A read that was answered in full counts as stored.
 const AgentReads = "agents' reads"
 
-// agentPause is how long an agent waits after each read.
-const agentPause = time.Second
-
 // RunAgents has an agent on each node read in a loop until then. Each has a connection and a token of its own, of one service account.
 func (c *Crew) RunAgents(until time.Time, _ *struct{}) error {
 	ctx, cancel := context.WithDeadline(c.writes, until)
@@ -36,7 +33,7 @@ func (c *Crew) RunAgents(until time.Time, _ *struct{}) error {
 		}
 		agents.Go(func() {
 			defer connection.close()
-			for wait := rand.N(agentPause); pause.For(ctx, wait); wait = agentPause {
+			for wait := rand.N(time.Second); pause.For(ctx, wait) && ctx.Err() == nil; wait = c.Pods.AgentPause {
 				c.readAsAgent(ctx, client.RESTClient())
 			}
 		})

@@ -81,6 +81,7 @@ type PodLoad struct {
 	LongestBackoff time.Duration `json:"longest_backoff_ns"`
 	ReadinessRate  float64       `json:"readiness_changes_per_s"` // of healthy pods
 	AgentPath      string        `json:"agent_path"`              // what agents read, with its query
+	AgentPause     time.Duration `json:"agent_pause_ns"`          // after each read
 }
 
 func (l Load) crewSize() int {
