@@ -6,6 +6,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -14,6 +15,22 @@ import (
 func (c *core) sharesEdits() bool {
 	const several = 4
 	return c.farFeeds.Load() >= several && c.self.Shard.Class == topology.Normal
+}
+
+// pushSpacing returns the least time between pushes to one router of a striped shard. The replica then sends about 4,000 a second
+// to all of them. It is 0 for a few routers, since a sleep takes a millisecond at least.
+func (c *core) pushSpacing() time.Duration {
+	const pushesPerMillisecond, longest = 4, 20 * time.Millisecond
+	return min(time.Duration(c.pushes.Load()/pushesPerMillisecond)*time.Millisecond, longest)
+}
+
+// pageSpacing returns the least time between a feed's pages while writes overlap.
+// A stripe's pages wake no watcher, so the router that merges them does the class's gathering.
+func (c *core) pageSpacing() time.Duration {
+	if c.stripe != nil {
+		return c.pushSpacing()
+	}
+	return c.self.Shard.Class.Policy().FeedGathering
 }
 
 // startChanges gives a request for changes a goroutine.
@@ -40,6 +57,10 @@ func (r *reader) startChanges(q question) {
 func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 	deadline := r.now() + request.Wait
 	q.Body = nil // which is the connection's
+	if request.Follow {
+		r.pushes.Add(1)
+		defer r.pushes.Add(-1)
+	}
 	for ended := false; ; {
 		if request.Follow && r.latestPoll.Load() != q.ID {
 			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
@@ -58,12 +79,12 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 				r.replyLarge(q, reply)
 			} else if ended {
 				r.reply(q, reply)
-			} else if found {
+			} else if found || request.Follow && r.stripe != nil && changes.Through >= request.From {
 				reply.Code = shardapi.Partial
 				r.reply(q, reply)
 				r.conn.Flush()
 				if changes.Through > request.From && changes.Through == reply.Revision {
-					next += r.self.Shard.Class.Policy().FeedGathering
+					next += r.pageSpacing()
 				}
 			}
 			request.From = max(request.From, changes.Through+1)
@@ -74,6 +95,43 @@ func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 		time.Sleep(next - r.now())
 		if !r.awaitRevision(request.From, deadline-r.now(), q.ctx.Done()) {
 			deadline = 0
+		}
+	}
+}
+
+// startFrontiers gives a goroutine to a request that follows the frontier.
+func (r *reader) startFrontiers(q question) {
+	body := codec.NewReader(q.Body)
+	wait := time.Duration(body.Int())
+	if body.Err() != nil {
+		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
+		return
+	}
+	q.Body = nil // which is the connection's
+	go r.pushFrontiers(q, r.now()+wait)
+}
+
+// pushFrontiers sends the frontier whenever the revision has risen, and once more at the deadline.
+// Each frontier replaces all before it, so a router that reads slowly only gets fewer.
+func (r *reader) pushFrontiers(q question, deadline time.Duration) {
+	r.pushes.Add(1)
+	defer r.pushes.Add(-1)
+	for wanted, ended := q.MinRevision, false; !ended; {
+		reached := r.awaitRevision(wanted, deadline-r.now(), q.ctx.Done())
+		next := r.now() + r.pushSpacing()
+		open := r.read(q, state.Asker{}, func(reply shardapi.Reply) {
+			ended = !reached || reply.Code != shardapi.OK || r.now() >= deadline
+			if !ended {
+				reply.Code, wanted = shardapi.Partial, reply.Revision+1
+			}
+			r.reply(q, reply)
+			r.conn.Flush()
+		})
+		if !open {
+			return
+		}
+		if !ended {
+			time.Sleep(next - r.now())
 		}
 	}
 }

@@ -151,6 +151,8 @@ func (r *reader) startSettled(q question, allowed bool) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	case q.Op == shardapi.OpChanges:
 		r.startChanges(q)
+	case q.Op == shardapi.OpFrontier && len(q.Body) > 0:
+		r.startFrontiers(q)
 	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision:
 		r.answer(q)
 	default:

@@ -78,6 +78,7 @@ type process struct {
 	metrics  metrics
 	link     linkLoad
 	farFeeds atomic.Int32 // connections for feeds from other machines
+	pushes   atomic.Int32 // open requests that follow changes or the frontier
 
 	diskReserve    diskReserve
 	lastDifference atomic.Pointer[difference]

@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -18,9 +19,14 @@ import (
 // The shard's changes are its stripes' changes, merged up to the revision through which all have been heard.
 // The ordering group's frontier says which stripes have changed at all, so one that is quiet is
 // not asked, and one that is down holds nothing up once its last changes have been read.
+// The frontier is pushed (frontier.go). So are the changes that the router's feed needs (subscription.go), and older ones are asked for.
 
 // A request that does not ask to wait still waits this long for a stripe that does not answer, and for as long as it takes for one that does.
 const longestCatchUp = 5 * time.Second
+
+// A merged page costs something for each stripe. So after one with events of several, the next
+// gathers for this long for each beyond the first, or for as long as the shard's class gathers, if that is more.
+const gatherPerStripe, longestGathering = 500 * time.Microsecond, 20 * time.Millisecond
 
 // A tail reads the changes to some ranges from all stripes, ahead of those that it has handed out.
 type tail struct {
@@ -29,6 +35,7 @@ type tail struct {
 	bulk    bool
 	holds   bool        // its sources hold values
 	forFeed atomic.Bool // as its latest read was
+	follows atomic.Bool // it has served a read that follows, so its stripes push
 	stop    context.CancelFunc
 	expiry  *time.Timer
 	news    signal
@@ -38,6 +45,7 @@ type tail struct {
 	mu       sync.Mutex
 	frontier shardapi.Frontier // zero until the first is known
 	sources  []*source
+	heard    int64 // the highest revision through which a stripe has sent changes
 	// Each source reads aheadBytes ahead. That doubles with each page, since most reads of history are not continued.
 	aheadBytes, mostAheadBytes int
 }
@@ -49,18 +57,6 @@ func (s signal) send() {
 	case s <- struct{}{}:
 	default:
 	}
-}
-
-func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi.Frontier, shardapi.Reply) {
-	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpFrontier, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
-	f, err := shardapi.ParseFrontier(reply.Body)
-	if reply.Code == shardapi.OK && f.Edition > c.edition {
-		return f, shardapi.Reply{Code: shardapi.Restriped}
-	}
-	if reply.Code == shardapi.OK && (err != nil || f.Edition != c.edition || len(f.Last) != len(c.stripes)) {
-		return f, malformed
-	}
-	return f, reply
 }
 
 // readChanges returns as soon as it has events, unless the request follows and the read takes partial replies.
@@ -82,6 +78,9 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage
 		t = c.newTail(request, q)
 	}
 	t.forFeed.Store(q.ForFeed)
+	if request.Follow {
+		t.follows.Store(true)
+	}
 	reply := t.follow(ctx, request, q)
 	over := q.Bulk && t.request.From > q.MinRevision
 	if reply.Code == shardapi.OK && !over || reply.Code == shardapi.NoLeader || reply.Code == shardapi.ResponseTooLarge {
@@ -92,14 +91,19 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage
 	return reply
 }
 
-// follow is await, but passes on pages of events as partial replies for as long as the request waits.
+// follow is await, but passes on pages as partial replies for as long as the request waits.
 func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) mergedPage {
 	for deadline := time.Now().Add(request.Wait); ; {
 		page := t.await(ctx, request, q.MinRevision)
-		if request.Wait = time.Until(deadline); !page.hasEvents || !request.Follow || q.Partial == nil || request.Wait <= 0 || ctx.Err() != nil {
+		began := time.Now()
+		request.Wait = deadline.Sub(began)
+		if page.Code != shardapi.OK || !request.Follow || q.Partial == nil || request.Wait <= 0 || ctx.Err() != nil {
 			return page
 		}
 		q.Partial(page.Reply, page.buffer.Recycle)
+		if page.gatherFor > 0 {
+			pause.For(ctx, page.gatherFor-time.Since(began))
+		}
 	}
 }
 
@@ -107,23 +111,39 @@ func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q sh
 type mergedPage struct {
 	shardapi.Reply
 	buffer    *link.Buffer
-	hasEvents bool
+	gatherFor time.Duration // before the next page
 }
 
-// await answers once there are events, or when the request's wait is over. A request without Follow is also
-// answered when revisions pass with no event. A request with no wait is answered on reaching minRevision.
+// gatheringAfter returns how long events should gather after a page that has all of these.
+func (c *Client) gatheringAfter(lists [][]event) time.Duration {
+	stripes, events := 0, 0
+	for _, list := range lists {
+		stripes, events = stripes+min(len(list), 1), events+len(list)
+	}
+	if events <= 1 { // writes do not overlap
+		return 0
+	}
+	return max(c.feedGathering, min(time.Duration(stripes-1)*gatherPerStripe, longestGathering))
+}
+
+// await answers once revisions have passed, with events or without, or when the request's wait is over.
+// A request with no wait is answered once there are events, or on reaching minRevision.
 func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) mergedPage {
 	wait := request.Wait
 	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
 	defer timeout.Stop()
+	var urge <-chan time.Time
 	for late := false; ; {
 		t.mu.Lock()
 		through, lists, size := t.readyLocked()
 		f, failure := t.frontier, t.failureLocked()
 		stuck := slices.ContainsFunc(t.sources, func(l *source) bool { return l.failure.Code != shardapi.OK })
 		reading := slices.ContainsFunc(t.sources, func(l *source) bool { return len(l.dues) > 0 && l.through < t.request.From && !l.silent })
+		if urge == nil && size == 0 && t.awaitsPushLocked(minRevision) {
+			urge = time.After(urgeAfter)
+		}
 		t.mu.Unlock()
-		moved := through >= t.request.From && (late || stuck || wait > 0 && !request.Follow)
+		moved := through >= t.request.From && (late || stuck || wait > 0)
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
 		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
@@ -136,7 +156,11 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 				return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
 			}
 			t.handOut(through)
-			return mergedPage{shardapi.Reply{Revision: f.Revision, Body: body}, buffer, size > 0}
+			page := mergedPage{Reply: shardapi.Reply{Revision: f.Revision, Body: body}, buffer: buffer}
+			if size < request.MaxBytes {
+				page.gatherFor = t.client.gatheringAfter(lists)
+			}
+			return page
 		case failure.Code != shardapi.OK:
 			return mergedPage{Reply: failure}
 		case late && !reading:
@@ -144,6 +168,9 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		}
 		select {
 		case <-t.news:
+		case <-urge:
+			urge = nil
+			t.urge(minRevision)
 		case <-timeout.C:
 			late = true
 		case <-ctx.Done():

@@ -9,6 +9,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -31,6 +32,9 @@ func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply 
 		return shardapi.Reply{Body: shardapi.Frontier{Revision: historyEnds, Last: []int64{historyEnds, historyEnds - 1}, Terms: []uint64{1, 1}}.Append(nil)}
 	}
 	request, _ := shardapi.ParseChangesRequest(q.Body)
+	if request.From > historyEnds {
+		pause.For(ctx, request.Wait)
+	}
 	changes := shardapi.Changes{Through: request.From - 1}
 	for changes.Through < historyEnds && len(changes.Events) < request.MaxBytes {
 		if changes.Through++; changes.Through%2 == g.parity {

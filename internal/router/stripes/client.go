@@ -67,7 +67,7 @@ func connectEdition(o shardclient.Options, groups []*topology.Shard, connect fun
 		stripes = append(stripes, connect(o))
 	}
 	c := New(order, stripes, roundGap(o.Docket, groups[0]))
-	c.edition = groups[0].Edition.Number
+	c.edition, c.feedGathering = groups[0].Edition.Number, groups[0].Class.Policy().FeedGathering
 	return c
 }
 
@@ -94,6 +94,9 @@ type Client struct {
 	edition  uint64
 	changing *Changing // nil unless another edition is to follow
 
+	frontiers     *frontierFeed
+	feedGathering time.Duration // its class's
+
 	ctx     context.Context
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -116,6 +119,7 @@ func New(order Shard, stripes []Shard, gap func(pace time.Duration) time.Duratio
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent, c.unranked = make([]atomic.Bool, len(stripes)), make([]atomic.Int64, len(stripes))
 	c.itemBytes.Store(1 << 10)
+	c.frontiers = newFrontierFeed(c)
 	c.running.Go(c.addUpSizes)
 	paced := func() time.Duration {
 		return max(gap(time.Duration(c.pace.Load())), topology.GapAfter(time.Duration(c.settledIn.Load())))

@@ -22,12 +22,17 @@ type restingTails struct {
 	tails []*tail
 }
 
-// take returns the tail that a request continues, or nil.
+// take returns the tail that a request continues, or nil. A feed that continues none ends its
+// last tail, since a replica pushes changes for only one request on a connection.
 func (r *restingTails) take(request shardapi.ChangesRequest, q shardclient.Read) *tail {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.IndexFunc(r.tails, func(t *tail) bool { return t.bulk == q.Bulk && t.holds == (q.Fed != nil) && t.continuedBy(request) })
 	if i < 0 {
+		last := slices.IndexFunc(r.tails, func(t *tail) bool { return !t.bulk })
+		if last >= 0 && !q.Bulk {
+			r.dropLocked(r.tails[last])
+		}
 		return nil
 	}
 	t := r.tails[i]

@@ -8,7 +8,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/held"
-	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
@@ -17,15 +16,12 @@ import (
 // This is how a tail reads ahead from the stripes.
 
 const (
-	// A source has one read under way, and the slowest holds up the merge. So each reads ahead by pagesAhead
+	// The slowest source holds up the merge, and one that catches up has a single read under way. So each reads ahead by pagesAhead
 	// pages, within its share of bytesAhead. A page has only 50 changes of pods.
 	pagesAhead       = 10
 	bytesAhead       = 32 << 20
 	leastSourceBytes = 128 << 10
-	// Each changed stripe costs a request. So when the frontier shows several, the tail pauses this long for each
-	// beyond the first, and the next requests each bring more changes.
-	frontierPause, longestPause = 500 * time.Microsecond, 20 * time.Millisecond
-	maxDues                     = 1024
+	maxDues          = 1024
 )
 
 // A source holds the changes that a tail has read from one stripe.
@@ -39,12 +35,23 @@ type source struct {
 	failure shardapi.Reply // unless OK, why the stripe cannot go past through
 	silent  bool           // the stripe did not answer its last read
 	work    signal
+
+	subscription *subscription // nil unless the stripe is pushing
+	changed      int64         // the stripe's latest change, by the frontier
+	changedAt    time.Time     // when the tail heard of that
 }
 
 // A loan is a buffer with events through a revision.
 type loan struct {
-	buffer  *link.Buffer
+	recycle func()
 	through int64
+}
+
+// A stripePage is a stripe's reply, with its events in order.
+type stripePage struct {
+	events  []event
+	through int64
+	recycle func()
 }
 
 // A due comes from the frontier: as of revision, a stripe's latest change was at last. Once a source
@@ -70,7 +77,7 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 	t := &tail{client: c, request: request, bulk: q.Bulk, holds: q.Fed != nil, stop: stop, news: make(signal, 1)}
 	for number := range c.stripes {
 		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool { return c.mayHave(number, r) }) {
-			t.sources = append(t.sources, &source{number: number, through: request.From - 1, work: make(signal, 1)})
+			t.sources = append(t.sources, &source{number: number, through: request.From - 1, changed: request.From - 1, work: make(signal, 1)})
 		}
 	}
 	request.Wait, request.Follow, request.RevisionBytes = 0, false, maxWholeBytes/max(len(t.sources), 1)
@@ -79,40 +86,24 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 	for _, l := range t.sources {
 		go t.fill(ctx, l, request, q.Fed.Part(len(t.sources)))
 	}
-	go t.followFrontier(ctx, q.MinRevision)
+	c.frontiers.join(ctx, t)
 	return t
 }
 
-func (t *tail) followFrontier(ctx context.Context, wanted int64) {
-	for ctx.Err() == nil {
-		f, reply := t.client.readFrontier(ctx, shardclient.Read{MinRevision: wanted})
-		if reply.Code != shardapi.OK {
-			pause.For(ctx, retryPause)
-			continue
-		}
-		changed := 0
-		t.mu.Lock()
-		if f.Revision >= t.frontier.Revision {
-			for _, l := range t.sources {
-				if l.expect(due{f.Last[l.number], f.Revision}); t.frontier.Revision > 0 && f.Last[l.number] > t.frontier.Revision {
-					changed++
-				}
-			}
-			t.frontier, wanted = f, f.Revision+1
-		}
-		t.mu.Unlock()
-		if t.news.send(); changed > 1 {
-			pause.For(ctx, max(min(time.Duration(changed-1)*frontierPause, longestPause), t.client.paceFor(changed)))
-		}
+func (t *tail) takeFrontier(f shardapi.Frontier) {
+	defer t.news.send()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.sources {
+		l.expect(due{f.Last[l.number], f.Revision})
 	}
-}
-
-// paceFor returns the stripes' pace if a quarter of them have changed, or more, and less if fewer have.
-func (c *Client) paceFor(changed int) time.Duration {
-	return time.Duration(c.pace.Load()) * time.Duration(min(4*changed, len(c.stripes))) / time.Duration(len(c.stripes))
+	t.frontier = f
 }
 
 func (l *source) expect(d due) {
+	if d.last > l.changed {
+		l.changed, l.changedAt = d.last, time.Now()
+	}
 	if n := len(l.dues); n == maxDues || n > 0 && l.dues[n-1].last == d.last {
 		l.dues = l.dues[:n-1]
 	}
@@ -135,38 +126,64 @@ func (l *source) dropThrough(revision int64) {
 			l.events = nil
 		}
 		l.work.send()
+		if l.subscription != nil {
+			l.subscription.room.send()
+		}
 	}
 	for ; len(l.loans) > 0 && l.loans[0].through <= revision; l.loans = slices.Delete(l.loans, 0, 1) {
-		l.loans[0].buffer.Recycle()
+		l.loans[0].recycle()
 	}
 }
 
-// fill reads a stripe whenever it is known to have changed, and its source has room.
+// fill reads a stripe whenever its source has room, and the stripe is known to have changed or is likely to.
+// After a subscription fails, it asks for one page. That read tries other replicas, and says if none will do.
 func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest, values *held.Fed) {
-	for ctx.Err() == nil {
+	for pushFailed := false; ctx.Err() == nil; {
 		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk, ForFeed: t.forFeed.Load(), Fed: values}
-		t.mu.Lock()
-		if len(l.dues) > 0 && l.bytes < t.aheadBytes {
-			request.From, request.MaxBytes, q.MinRevision = l.through+1, t.aheadBytes, l.dues[0].last
-			q.Body = request.Append(nil)
-		}
-		t.mu.Unlock()
-		if q.Body == nil {
+		next := request
+		next.Follow = t.follows.Load() && !pushFailed
+		if !t.prepare(l, &next, &q) {
 			select {
 			case <-l.work:
 			case <-ctx.Done():
 			}
 			continue
 		}
+		if next.Follow {
+			pushFailed = !t.subscribe(ctx, l, q)
+			continue
+		}
+		pushFailed = false
 		reply, buffer := t.client.stripes[l.number].Borrow(ctx, q)
 		if reply.Code == shardapi.ResponseTooLarge && len(t.sources) > 1 {
-			if !t.fillLarge(ctx, l, q, request) {
+			if !t.fillLarge(ctx, l, q, next) {
 				return
 			}
-		} else if !t.take(ctx, l, reply, buffer) {
+		} else if !t.take(ctx, l, reply, buffer.Recycle) {
 			return
 		}
 	}
+}
+
+// prepare completes a source's next read, or reports false if it needs none yet.
+func (t *tail) prepare(l *source, request *shardapi.ChangesRequest, q *shardclient.Read) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	wanted := len(l.dues) > 0 || request.Follow && time.Since(l.changedAt) < quietAfter
+	if !wanted || l.bytes >= t.aheadBytes {
+		return false
+	}
+	if len(l.dues) > 0 {
+		q.MinRevision = l.dues[0].last
+	}
+	request.From = l.through + 1
+	if request.Follow {
+		request.Wait, request.MaxBytes = followFor, min(request.MaxBytes, t.aheadBytes)
+	} else {
+		request.MaxBytes = t.aheadBytes
+	}
+	q.Body = request.Append(nil)
+	return true
 }
 
 // fillLarge asks again for a revision that is larger than the source's share. It reports what take does.
@@ -181,21 +198,12 @@ func (t *tail) fillLarge(ctx context.Context, l *source, q shardclient.Read, req
 	t.mu.Unlock()
 	request.MaxBytes, request.RevisionBytes = 1, max(room, 1)
 	q.Body = request.Append(nil)
-	return t.take(ctx, l, t.client.stripes[l.number].Read(ctx, q), nil)
+	return t.take(ctx, l, t.client.stripes[l.number].Read(ctx, q), func() {})
 }
 
-// take adds a stripe's reply to its source. It reports false if the reply was a failure that will last.
-func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply, buffer *link.Buffer) bool {
-	var changes shardapi.Changes
-	var events []event
-	if reply.Code == shardapi.OK {
-		var err error
-		if changes, events, err = parseChanges(reply.Body); err != nil {
-			reply = malformed
-		} else {
-			reply = t.client.rank(ctx, l.number, events)
-		}
-	}
+// take adds a stripe's only reply to its source. It reports false if the reply was a failure that will last.
+func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply, recycle func()) bool {
+	page, reply := t.client.parsePage(ctx, l.number, reply, recycle)
 	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
 	if ctx.Err() == nil {
 		t.client.silent[l.number].Store(silent)
@@ -206,16 +214,39 @@ func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply, buffer
 	defer t.news.send()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l.silent = silent; silent {
-		return true
-	} else if reply.Code != shardapi.OK {
+	l.silent = silent
+	switch {
+	case silent:
+	case reply.Code != shardapi.OK:
 		l.failure = reply
 		return false
+	default:
+		t.addLocked(l, page)
 	}
-	l.events, l.bytes = append(l.events, events...), l.bytes+len(changes.Events)
-	if len(events) > 0 {
-		l.loans = append(l.loans, loan{buffer, events[len(events)-1].revision})
-	}
-	l.reach(changes.Through)
 	return true
+}
+
+// parsePage returns a stripe's page with OK, or else why there is none.
+func (c *Client) parsePage(ctx context.Context, stripe int, reply shardapi.Reply, recycle func()) (stripePage, shardapi.Reply) {
+	if reply.Code != shardapi.OK {
+		return stripePage{}, reply
+	}
+	changes, events, err := parseChanges(reply.Body)
+	if err != nil {
+		return stripePage{}, malformed
+	}
+	return stripePage{events, changes.Through, recycle}, c.rank(ctx, stripe, events)
+}
+
+// addLocked takes the page that follows the source's last.
+func (t *tail) addLocked(l *source, page stripePage) {
+	l.silent = false
+	t.client.silent[l.number].Store(false)
+	if n := len(page.events); n > 0 {
+		l.events, l.bytes = append(l.events, page.events...), l.bytes+bytesOf(page.events)
+		l.loans = append(l.loans, loan{page.recycle, page.events[n-1].revision})
+	}
+	l.reach(page.through)
+	t.heard = max(t.heard, page.through)
+	t.news.send()
 }

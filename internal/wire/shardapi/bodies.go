@@ -81,6 +81,7 @@ type ChangesRequest struct {
 	Wait     time.Duration // how long the replica may hold the request while nothing matches
 	// Follow makes the replica go on until Wait is over, or until the connection's next request
 	// for changes. Each reply starts where the last ended, and all but the last have the code Partial.
+	// A stripe also sends a page for revisions that have no event, since its router cannot merge past them without one.
 	Follow bool
 	// RevisionBytes, unless it is 0, lowers the size past which one revision's events are too large.
 	RevisionBytes int

@@ -18,7 +18,7 @@ const (
 // Reads that only an ordering group answers.
 const (
 	OpDirectives  Op = iota + 100 // Report, of which only Edition, Stripe and Done count; replies with Directives
-	OpFrontier                    // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
+	OpFrontier                    // replies with the Frontier, even if MinRevision is not reached in time. A body is a duration, as an Int, for which each Frontier from MinRevision on is first sent as Partial
 	OpStripeEpoch                 // Report, of which only Edition and Stripe count; replies with the epoch in which that stripe serves, as a varint, or StripeAway
 )
 

@@ -86,7 +86,7 @@ type lapse struct {
 	until time.Duration
 }
 
-// pickFeeder returns the replica to ask for new changes, or for older ones if q is bulk; or nil.
+// pickFeeder returns the replica to ask for new changes or frontiers, or for older changes if q is bulk; or nil.
 func (c *Client) pickFeeder(r *routes, q Read) *replica {
 	offers := c.offers(r)
 	switch {
@@ -94,7 +94,7 @@ func (c *Client) pickFeeder(r *routes, q Read) *replica {
 		return r.fallback
 	case q.Bulk:
 		return c.feeder.idlest(offers, c.now())
-	case c.options.Shard.Class.Policy().FedByLeader:
+	case c.options.Shard.Class.Policy().FedByLeader || q.Op == shardapi.OpFrontier:
 		if routersOf(c.options.Cluster.Latest(), c.options.Shard) <= mostLeaderFeeds {
 			return r.fallback
 		}

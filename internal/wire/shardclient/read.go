@@ -38,6 +38,9 @@ type Read struct {
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	// Calling recycle is optional, and gives back the reply's body.
 	Partial func(reply shardapi.Reply, recycle func())
+	// Urges brings revisions that the replica should have reached while it sends partial replies.
+	// The replica is asked to catch up with each, and the read ends with Resend if it cannot.
+	Urges <-chan int64
 	// Fed, if set, is shared by the reads of one feed, and lets replicas leave out values that the router holds.
 	Fed *held.Fed
 	// Stripe, unless it is zero, narrows a striped shard's read to one stripe's keys.
@@ -106,7 +109,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			reply := c.ask(ctx, target, routes, q, offload || changes)
 			// Every follower is unhealthy for a moment in a new term. Shunning them for that would put all feeds on the leader's link.
 			if now := c.routes.Load(); changes && (!q.Bulk || reply.Code == shardapi.Resend) && now.replaced == routes.replaced {
-				c.feeder.judge(target, reply.Reply, now.earlierRevision, c.now())
+				c.feeder.judge(target, changesIn(q, reply.Reply), now.earlierRevision, c.now())
 			}
 			if reply.Code != shardapi.Resend {
 				return reply
@@ -132,11 +135,20 @@ func (c *Client) read(ctx context.Context, q Read) result {
 
 // waysOf reports whether a read should first go to any follower, and whether the feeder chooses its replica.
 func (c *Client) waysOf(q Read) (offload, fed bool) {
-	offload, fed = q.Bulk && !q.Linearizable && q.MinRevision > 0, q.Op == shardapi.OpChanges && !q.Linearizable
+	offload = q.Bulk && !q.Linearizable && q.MinRevision > 0
+	fed = q.Op == shardapi.OpChanges && !q.Linearizable || q.Op == shardapi.OpFrontier && q.Partial != nil
 	if c.focus.wanted { // which leaves no choice of followers
 		return offload || fed || q.Settled, false
 	}
 	return offload, fed
+}
+
+// changesIn returns the reply without its body, unless that is a page of changes.
+func changesIn(q Read, reply shardapi.Reply) shardapi.Reply {
+	if q.Op != shardapi.OpChanges {
+		reply.Body = nil
+	}
+	return reply
 }
 
 // primary returns the replica that should answer q unless it is offloaded, or nil.
@@ -165,6 +177,10 @@ type question struct {
 // send needs room in answer for one result.
 func (c *Client) send(target *replica, q Read, answer chan result) question {
 	line, purpose := target.lineFor(q)
+	return c.sendOn(line, purpose, target, q, answer)
+}
+
+func (c *Client) sendOn(line *readLine, purpose link.Purpose, target *replica, q Read, answer chan result) question {
 	line.load.Add(1)
 	return question{target, line, line.send(c, target, purpose, q, answer), answer}
 }
@@ -175,8 +191,17 @@ func (q question) forget() {
 }
 
 func (c *Client) await(ctx context.Context, asked question, routes *routes, q Read, offload bool) result {
+	urged := urging{revisions: q.Urges}
+	defer urged.forget(q)
 	for target := asked.target; ; {
 		select {
+		case revision := <-urged.revisions:
+			urged.ask(c, target, q, revision)
+		case reply := <-urged.answer:
+			if reply.Code == shardapi.Resend {
+				return failure(shardapi.Resend)
+			}
+			urged.forget(q)
 		case reply := <-asked.answer:
 			if q.Op == shardapi.OpGets {
 				return c.holdGot(q, reply)
