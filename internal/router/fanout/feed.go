@@ -234,6 +234,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	if h.head = c.through; len(c.keys) > 0 {
 		h.feed.pageAt = time.Now()
 	}
+	h.gaps.notePage(c.page, h.head)
 	h.stats.FeedBytes += int64(len(c.page.events))
 	for _, in := range p.unpolled {
 		skip(in)

@@ -107,6 +107,7 @@ type Hub struct {
 	ticks  int32
 	recent history
 	feed   feedState
+	gaps   gaps
 
 	lagging  []*watcher // oldest first; may hold watchers that have since closed
 	passed   bool       // the last catch-up read did nothing for the oldest of them
@@ -140,6 +141,11 @@ func NewHub(o Options) *Hub {
 		deserted:     make(map[*interest]struct{}),
 		needPass:     make(map[*stream]struct{}),
 	}
+	if source, striped := o.Source.(stripedSource); striped {
+		h.gaps = gaps{candidates: make(map[*watcher]struct{}), work: newSignal()}
+		h.running.Go(func() { h.gaps.work.serve(ctx, h.tellOfGap) })
+		h.running.Go(func() { h.watchStalls(ctx, source) })
+	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
 	for range barrierReaders {
 		h.running.Go(func() { h.barrierWork.serve(ctx, h.readBarrier) })
@@ -151,9 +157,6 @@ func NewHub(o Options) *Hub {
 	h.running.Go(func() { h.moveWork.serve(ctx, h.learnOfMove) })
 	h.running.Go(func() { h.tick(ctx) })
 	h.running.Go(func() { h.notices.run(ctx, o.ProgressInterval) })
-	if source, striped := o.Source.(stripedSource); striped {
-		h.running.Go(func() { h.watchStalls(ctx, source) })
-	}
 	return h
 }
 

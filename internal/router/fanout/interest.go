@@ -72,6 +72,7 @@ func (h *Hub) add(w *watcher, name interestName) error {
 	in := &n.value
 	w.interest, w.slot, in.watchers = in, int32(len(in.watchers)), append(in.watchers, w)
 	h.stats.Watches++
+	h.gaps.add(w)
 	h.rejoinLocked(w)
 	return nil
 }
@@ -85,6 +86,7 @@ func (h *Hub) remove(w *watcher) {
 	in.unpark(w)
 	w.place = closed
 	h.stats.Watches--
+	delete(h.gaps.candidates, w)
 	last := len(in.watchers) - 1
 	in.move(w, int32(last))
 	if in.watchers[last], in.watchers = nil, in.watchers[:last]; last > 0 {

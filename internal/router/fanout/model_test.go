@@ -26,7 +26,7 @@ var seeds = flag.Uint64("seeds", 25, "how many seeds the tests against the model
 func TestStreamsMatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 0) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 0, false) })
 		})
 	}
 }
@@ -34,7 +34,15 @@ func TestStreamsMatchTheModel(t *testing.T) {
 func TestStreamsMatchTheModelBehindALateFeed(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 3*tickInterval) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 3*tickInterval, false) })
+		})
+	}
+}
+
+func TestStreamsMatchTheModelOnAShardWithGaps(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, time.Duration(seed%2)*tickInterval, true) })
 		})
 	}
 }
@@ -65,9 +73,12 @@ type modelWatch struct {
 	canceling          bool
 }
 
-func runModel(t *testing.T, seed uint64, feedPause time.Duration) {
+func runModel(t *testing.T, seed uint64, feedPause time.Duration, hasGaps bool) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	shard := newTestShard(t, Options{HistoryBytes: 1 << (8 + random.IntN(14)), ProgressInterval: 300 * time.Millisecond})
+	if hasGaps {
+		addGaps(shard)
+	}
 	shard.mu.Lock()
 	shard.chaos = rand.New(rand.NewPCG(seed, 1))
 	shard.mu.Unlock()

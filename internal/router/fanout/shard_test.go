@@ -35,6 +35,7 @@ type testShard struct {
 	feedPause  time.Duration             // added to each of the feed's pages that has events
 	bytePause  time.Duration             // added to a catch-up read for each byte that it brings
 	bulkTrip   time.Duration             // added to each such read
+	sendsGaps  bool                      // a read that waits is also answered for revisions without events, as by stripes
 	requests   []shardapi.ChangesRequest // but for barriers
 }
 
@@ -161,6 +162,7 @@ func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Re
 	store, delay := s.leader, time.Millisecond
 	s.mu.Lock()
 	maxReply := cmp.Or(s.maxReply, state.MaxResponseBytes)
+	sendsGaps := s.sendsGaps
 	fail := read.Linearizable && !s.leaderLost.IsZero()
 	if s.chaos != nil {
 		delay += time.Duration(s.chaos.IntN(5)) * time.Millisecond
@@ -184,7 +186,7 @@ func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Re
 		ended := !time.Now().Before(deadline)
 		reply := store.Read(shardapi.OpChanges, request.Append(nil), nil)
 		c, _ := shardapi.ParseChanges(reply.Body)
-		if reply.Code == shardapi.OK && len(c.Events) == 0 && !ended {
+		if reply.Code == shardapi.OK && len(c.Events) == 0 && !ended && (!sendsGaps || c.Through < request.From) {
 			select {
 			case <-store.Changed(reply.Revision):
 				continue

@@ -147,8 +147,11 @@ func (s *stream) deliver(w *watcher) step {
 	if st.place == active {
 		s.inbox.push(w)
 	}
-	if w.owed != 0 && st.through >= w.owed && st.place != closed {
+	answers := w.owed != 0 && st.through >= w.owed && st.place != closed
+	if answers {
 		w.owed = 0
+	}
+	if answers || st.notice {
 		s.send(response{hub: w.hub, id: w.id, revision: st.through})
 	}
 	return st

@@ -17,6 +17,8 @@ type watcher struct {
 	busyUntil int32
 	slot      int32 // in interest.watchers
 	place     place
+	// owedNotice says that it is to get a progress notice once it is level with the feed: see gaps.go.
+	owedNotice bool
 
 	// Fixed at creation.
 	noPut, noDelete, fragment, notify bool
@@ -53,6 +55,7 @@ type step struct {
 	through   int64 // with those, the watcher has everything through this revision
 	place     place // where it left the watcher
 	compacted int64 // if not zero, the watch cannot go on
+	notice    bool  // the watcher is to be told through, even if no event has that revision
 }
 
 // advance moves the cursor over events, up to the end of the revision that reaches maxBytes. It puts their runs in
@@ -96,8 +99,11 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 		w.busyUntil = h.ticks + busyTicks
 	}
 	w.next = max(w.next, through+1)
+	st := step{runs: runs, through: w.next - 1}
 	if rest == 0 && w.next > h.head {
 		in.park(w)
+		st.notice, w.owedNotice = w.owedNotice && st.through >= w.start, false
 	}
-	return step{runs: runs, through: w.next - 1, place: w.place}
+	st.place = w.place
+	return st
 }
