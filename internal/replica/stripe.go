@@ -50,6 +50,7 @@ type stripe struct {
 	disowned     atomic.Bool   // the ordering group refused the last report
 	learnedAt    atomic.Int64  // when it last followed an answer of the ordering group
 	lookout      stripeLookout
+	prefixKeys   resourcePrefixKeys
 	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
 	byKey        *rounds.Asker[shardapi.Code] // as fresh, but settles only the ordering group's own writes
 
@@ -149,6 +150,9 @@ func (s *stripe) hold(entry *raftpb.Entry, b *proposer.Batch, answerer state.Ans
 		s.unanswered[entry.GetIndex()] = b.Keep()
 		s.unrun.Add(1)
 	}
+	if b == nil || b.MayCreateResourcePrefix() {
+		s.prefixKeys.doubt(entry.GetIndex())
+	}
 	defer signal(s.unreported)
 	return s.store.Load().Hold(entry.GetIndex(), entry.GetTerm(), entry.GetData(), answerer)
 }
@@ -217,6 +221,7 @@ func (s *stripe) reportLoop() {
 			continue
 		}
 		report.Compact, report.Dozes = s.compactTo.Swap(0), s.doze.on.Load()
+		report.NoResourcePrefix = s.prefixKeys.absent(s.store.Load(), &report, s.now())
 		if all := s.lookout.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged
 		}

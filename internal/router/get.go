@@ -34,6 +34,9 @@ type getWay struct {
 	linearizable, serializable *gets.Batcher
 	byKey                      *gets.Batcher // for linearizable gets that need settle only their own keys
 	group                      bars
+	// These are nil unless the group is a stripe. All stripes share them.
+	striped    *stripes.Client
+	byOrdering *gets.Batcher // for the gets of a resource's prefix that the ordering group can answer
 }
 
 // bars is the part of a group's shardclient.Client that refuses floods.
@@ -70,8 +73,13 @@ func (s *shard) newGetWays(source gets.Source, groups []*topology.Shard) (ways [
 		turns = rationedGets
 	}
 	turns = max(turns/len(groups), min(turns/mostTurnShares, leastBatchedGets))
+	var way getWay
+	if striped, ok := source.(*stripes.Client); ok {
+		way.striped, way.byOrdering = striped, gets.NewRoundBatcher(striped.NextPrefixRound, maxBatchedGets)
+	}
 	for _, group := range groups {
-		way := getWay{linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns), gets.NewBatcher(byKey{source}, turns), s.groups[group.Name]}
+		way.linearizable, way.serializable = linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns)
+		way.byKey, way.group = gets.NewBatcher(byKey{source}, turns), s.groups[group.Name]
 		way.linearizable.KeepWithin(way.group.Window)
 		way.byKey.KeepWithin(way.group.Window)
 		ways = append(ways, way)
@@ -86,6 +94,13 @@ func linearizableGets(source gets.Source, turns int) *gets.Batcher {
 	return gets.NewBatcher(source, turns)
 }
 
+func (w *getWay) batcherForRevision(prefix []byte) *gets.Batcher {
+	if w.striped != nil && w.striped.SeemsToLack(prefix) {
+		return w.byOrdering
+	}
+	return w.linearizable
+}
+
 func (s *shard) getWayOf(key []byte) *getWay {
 	ways := s.getWays
 	if s.spares != nil && stripes.Serving(s.client) == s.spares {
@@ -98,12 +113,16 @@ func (s *shard) getWayOf(key []byte) *getWay {
 }
 
 // startGet takes a prompt claim for a serializable get. It refuses any other whose swap would be refused.
+// The get of a resource's prefix leads to no swap, and stands for the reads of all namespaces, so no flood bars it.
 func startGet(call *rpc.Call, c claim, op *etcdwire.Op) {
 	way := c.shard.getWayOf(c.key)
 	batcher, beforeSwap := way.linearizable, c.ticket
 	beforeSwap.Step = admission.Get
+	forRevision := !c.prompt && etcdwire.IsResourcePrefix(c.key)
 	if c.prompt {
 		batcher = way.serializable
+	} else if forRevision {
+		batcher = way.batcherForRevision(c.key)
 	} else if retryAfter, barred := way.group.Bars(beforeSwap); barred {
 		c.fail(call, outcome{shardapi.Refused, retryAfter})
 		return
@@ -112,7 +131,7 @@ func startGet(call *rpc.Call, c claim, op *etcdwire.Op) {
 	}
 	g := getPool.Get()
 	g.claim, g.call, g.limit = c, call, op.Limit
-	if !c.prompt {
+	if !c.prompt && !forRevision {
 		g.place = way.group.Enter(c.ticket)
 	}
 	batcher.Submit(c.ticket, g)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -54,9 +55,16 @@ func (r *Rules) Reload(c Config) error {
 // Classify returns the ticket of a request of the given size, and whether its
 // first key is allowed. Ask Permits about a range, and about any further key.
 func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, size int) (t admission.Ticket, allowed bool) {
-	chosen := firstMatch(r.builtIn, identity, verb, key)
+	ruled, forRevision := key, verb == Get && etcdwire.IsResourcePrefix(key)
+	if forRevision {
+		ruled = r.mostUrgentUnder(key)
+	}
+	chosen := firstMatch(r.builtIn, identity, verb, ruled)
 	level, flowBy := chosen.level, chosen.flowBy
-	own := firstMatch(*r.configured.Load(), identity, verb, key)
+	if forRevision {
+		flowBy = byConnection
+	}
+	own := firstMatch(*r.configured.Load(), identity, verb, ruled)
 	if own != nil {
 		if own.level != unset {
 			level = own.level
@@ -78,6 +86,17 @@ func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, si
 		t.Flow++ // so that a tenant's flood does not shed the deletes that clear up after it
 	}
 	return t, r.Permits(identity, verb, key, nil)
+}
+
+// mostUrgentUnder returns the key by whose rules the get of a resource's prefix goes. kube-apiserver 1.38 begins the GET of every object with that.
+func (r *Rules) mostUrgentUnder(resource []byte) []byte {
+	under := append(slices.Clip(resource), '/')
+	for i := range r.builtIn { // which has the more urgent first
+		if prefix := r.builtIn[i].prefix; strings.HasPrefix(prefix, string(under)) {
+			return []byte(prefix)
+		}
+	}
+	return under
 }
 
 // Permits reports whether no key from key to end is denied. As in etcd, an empty

@@ -121,3 +121,16 @@ func TestMistakesAreNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGetOfAResourcesPrefixIsAsUrgentAsItsObjects(t *testing.T) {
+	r := mustRules(t, Rule{Prefix: "/registry/secrets/", Level: "high"})
+	for key, want := range map[string]admission.Level{
+		"/registry/leases": admission.Critical, "/registry/minions": admission.High, "/registry/secrets": admission.High, "/registry/pods": admission.Normal,
+	} {
+		one, _ := r.Classify("apiserver", 1, Get, []byte(key), 100)
+		another, _ := r.Classify("apiserver", 2, Get, []byte(key), 100)
+		if one.Level != want || one.Flow == another.Flow {
+			t.Errorf("two apiservers' gets of %s have %v and %v, want two flows at %v", key, one, another, want)
+		}
+	}
+}

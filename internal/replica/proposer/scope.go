@@ -34,9 +34,11 @@ func scopeOf(op shardapi.Op) scope {
 // NameKeys narrows the write that was added last to the keys that its request puts or deletes, in any branch.
 func (b *Batch) NameKeys(r *etcdwire.Request) {
 	var ranges []shardapi.KeyRange
-	first := len(b.keys)
+	first, ordinary := len(b.keys), true
 	for i := range r.Ops {
-		switch op := &r.Ops[i]; {
+		op := &r.Ops[i]
+		ordinary = ordinary && (op.Kind != etcdwire.Put || !etcdwire.IsResourcePrefix(op.Key))
+		switch {
 		case op.Kind != etcdwire.Put && op.Kind != etcdwire.Delete:
 		case len(op.End) == 0:
 			b.keys = append(b.keys, hashOf(op.Key))
@@ -44,5 +46,6 @@ func (b *Batch) NameKeys(r *etcdwire.Request) {
 			ranges = append(ranges, etcdwire.KeyRange(bytes.Clone(op.Key), bytes.Clone(op.End)))
 		}
 	}
-	b.writes[len(b.writes)-1].scope = scope{b.keys[first:], ranges}
+	last := &b.writes[len(b.writes)-1]
+	last.scope, last.ordinary = scope{b.keys[first:], ranges}, ordinary
 }

@@ -40,6 +40,8 @@ type ledger struct {
 	ordered shardapi.Mark // the entries through here have their revisions
 	last    int64         // the last revision that it was given
 	heardAt time.Duration
+	// noResourcePrefixAt is the Held of its last report that said so. Only the frontier goes by this, and no snapshot has it.
+	noResourcePrefixAt shardapi.Mark
 	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
 	orphaned  bool
 	claimed   *shardapi.Report // with which it waits for other orphans to rejoin; never changed
@@ -188,6 +190,9 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 		l.extendTrail(&r)
 	}
 	l.done = r.Done
+	if r.NoResourcePrefix && r.Held.Index >= l.ordered.Index {
+		l.noResourcePrefixAt = r.Held
+	}
 	l.dropLogged(r.Logged)
 	o.payOwed(l)
 	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision && !o.feedsMirrors() {
@@ -367,6 +372,12 @@ func (x *execution) appendFrontier() shardapi.Code {
 		if f.Last[i] = l.last; floorLogged && !o.owes(l) && !l.away(o.clock) && len(o.leases.intents) == 0 { // only a stripe knows which keys are in doubt
 			f.Terms[i] = l.ordered.Term
 		}
+	}
+	if len(o.leases.intents)+len(o.guard.Fences) == 0 && !o.guard.Loading {
+		f.NoResourcePrefix = shardapi.StripeSetOf(len(o.ledgers), func(i int) bool {
+			l := &o.ledgers[i]
+			return l.ordered.Index != 0 && l.noResourcePrefixAt == l.ordered && !l.rejoins()
+		})
 	}
 	x.out = f.Append(x.out)
 	return shardapi.OK

@@ -5,21 +5,45 @@ import (
 	"slices"
 )
 
-// IsBarePrefix reports whether a key is the beginning of others rather than an object's name: it ends in a slash, or
-// it is a Kubernetes resource's prefix without that. kube-apiserver gets such a key to learn the revision that its cache must reach.
+// IsBarePrefix reports whether a key is the beginning of others rather than an object's name.
 func IsBarePrefix(key []byte) bool {
-	if bytes.HasSuffix(key, []byte("/")) {
-		return true
-	}
+	return bytes.HasSuffix(key, []byte("/")) || bytes.Equal(key, root) || IsResourcePrefix(key)
+}
+
+// IsResourcePrefix reports whether a key is that of a Kubernetes resource, such as /registry/pods.
+// kube-apiserver never stores such a key, but gets it to learn the revision that its cache must reach.
+func IsResourcePrefix(key []byte) bool {
 	rest, ok := cutRoot(key)
-	if !ok {
-		return bytes.Equal(key, root)
+	return ok && resourceEnd(rest) == len(rest)
+}
+
+// resourceEnd returns where the resource's name ends, in what follows the etcd prefix.
+func resourceEnd(rest []byte) (end int) {
+	for { // an aggregated apiserver names its group twice, since its own etcd prefix has that too
+		length := bytes.IndexByte(rest[end:], '/')
+		if length < 0 {
+			return len(rest)
+		}
+		if !isGroup(rest[end : end+length]) {
+			return end + length
+		}
+		end += length + 1
 	}
-	first, rest, more := bytes.Cut(rest, []byte("/"))
-	for more && isGroup(first) { // an aggregated apiserver names its group in its own etcd prefix too
-		first, rest, more = bytes.Cut(rest, []byte("/"))
+}
+
+// FindResourcePrefix returns the first stored key that IsResourcePrefix, or nil. It calls first once for each resource.
+// That must return the first key of a range, or nil.
+func FindResourcePrefix(first func(start, end []byte) []byte) []byte {
+	start, end := append(slices.Clip(root), '/'), append(slices.Clip(root), '/'+1)
+	for {
+		key := first(start, end)
+		if key == nil || IsResourcePrefix(key) {
+			return key
+		}
+		rest, _ := cutRoot(key)
+		slash := len(key) - len(rest) + resourceEnd(rest)
+		start = append(slices.Clone(key[:slash]), '/'+1)
 	}
-	return !more
 }
 
 // cutRoot returns what follows the etcd prefix in one of Kubernetes' keys.

@@ -180,6 +180,8 @@ type Report struct {
 	Wanted       []int64          // the leases that those after Ran name, and that the stripe may lack
 	Horizon      LeaseHorizon     // the latest, of the stripe and of those entries
 	Dozes        bool             // its next report may take DozeFor longer than usual
+	// NoResourcePrefix says that no key is an etcdwire.IsResourcePrefix, even once the entries through Held have run.
+	NoResourcePrefix bool
 	// Unpermitted is set in the reports of earlier builds, which had exclusions and no permits. Only they use the next three.
 	Unpermitted bool
 	Settled     time.Duration
@@ -243,12 +245,18 @@ func (p Report) Append(b []byte) []byte {
 
 func (p Report) appendEnd(b []byte) []byte {
 	switch {
+	case p.NoResourcePrefix:
+		return codec.AppendBool(p.appendLeases(b), true)
 	case p.Dozes || p.Horizon.Before != 0:
-		return AppendLeaseIDs(p.Horizon.Append(codec.AppendBool(p.Edition.Append(b), p.Dozes)), p.Wanted)
+		return p.appendLeases(b)
 	case p.Edition.Number != 0:
 		return p.Edition.Append(b)
 	}
 	return b
+}
+
+func (p Report) appendLeases(b []byte) []byte {
+	return AppendLeaseIDs(p.Horizon.Append(codec.AppendBool(p.Edition.Append(b), p.Dozes)), p.Wanted)
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -284,6 +292,7 @@ func ParseReport(b []byte) (Report, error) {
 	if r.Len() > 0 {
 		p.Dozes, p.Horizon, p.Wanted = r.Bool(), ReadLeaseHorizon(&r), ReadLeaseIDs(&r)
 	}
+	p.NoResourcePrefix = r.Len() > 0 && r.Bool()
 	return p, r.Err()
 }
 
@@ -490,6 +499,8 @@ type Frontier struct {
 	// Terms has, for each stripe, the term of its last entry that was ordered. A replica in that term which has reached Last
 	// has the stripe's keys as they are at Revision. It is 0 if the stripe must first hear from the ordering group.
 	Terms []uint64
+	// NoResourcePrefix has the stripes that are known to have no such key at Revision, and would say so to a linearizable get.
+	NoResourcePrefix StripeSet
 }
 
 // Append appends the frontier's encoding to b.
@@ -498,6 +509,9 @@ func (f Frontier) Append(b []byte) []byte {
 	b = codec.AppendUint(b, uint64(len(f.Last)))
 	for i, last := range f.Last {
 		b = codec.AppendUint(codec.AppendInt(b, f.Revision-last), f.Terms[i])
+	}
+	if f.NoResourcePrefix != "" {
+		b = codec.AppendBytes(b, []byte(f.NoResourcePrefix))
 	}
 	return b
 }
@@ -510,6 +524,9 @@ func ParseFrontier(b []byte) (Frontier, error) {
 	f.Terms = make([]uint64, len(f.Last))
 	for i := range f.Last {
 		f.Last[i], f.Terms[i] = f.Revision-r.Int(), r.Uint()
+	}
+	if r.Len() > 0 {
+		f.NoResourcePrefix = StripeSet(r.Bytes())
 	}
 	return f, r.Err()
 }
