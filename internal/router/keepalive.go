@@ -46,8 +46,14 @@ type renewal struct {
 	err    error
 }
 
-// Tie is that of the stream.
-func (r *renewal) Tie() presence.Tie { return r.stream.Tie() }
+// Tie is that of the stream, if its client uses grpc-go. Other libraries may answer pings only as often as their program's
+// event loop turns, and a busy one would lose its lease. A renewal changes no key, so no read of a key has to settle it.
+func (r *renewal) Tie() presence.Tie {
+	if r.stream.Library() != rpc.GoLibrary {
+		return presence.Tie{}
+	}
+	return r.stream.Tie()
+}
 
 // Canceled reports whether the client has given up.
 func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
@@ -83,7 +89,7 @@ func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFact
 	stopWaiting := sync.OnceFunc(func() { close(r.due) })
 	defer stopWaiting()
 	defer time.AfterFunc(patience, stopWaiting).Stop()
-	ctx, cancel := context.WithDeadline(r.stream.Context(), r.claim.limit())
+	ctx, cancel := context.WithDeadline(presence.With(r.stream.Context(), r.Tie()), r.claim.limit())
 	defer cancel()
 	if reply.Code == shardapi.LeaseChanged { // the client is restricted, and is not known to have granted the lease
 		_, err := p.checkLease(ctx, r.claim.ticket, trust.Identity(r.stream.Peer().TLS), access.Put, r.id)
