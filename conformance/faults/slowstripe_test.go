@@ -33,7 +33,7 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		defer flipAll()
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = client.Get(ctx, s.barePrefixIn(1)) // only its effect on the other stripe matters
+				_, _ = client.Get(ctx, s.barePrefixInSecondStripe()) // only its effect on the other stripe matters
 				time.Sleep(50 * time.Millisecond)
 			}
 		})
@@ -52,7 +52,7 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		}
 		var err error
 		for err == nil && ctx.Err() == nil {
-			err = getAfterGivingUp(s.barePrefixIn(1))
+			err = getAfterGivingUp(s.barePrefixInSecondStripe())
 		}
 		if err != nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, rpctypes.ErrTimeout) && status.Code(err) != codes.DeadlineExceeded {
 			s.t.Errorf("the get was not only late: %v", err)
@@ -60,7 +60,7 @@ func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
 		s.eventually("a get to be answered", func() bool {
 			later, cancel := context.WithTimeout(s.t.Context(), 10*time.Second)
 			defer cancel()
-			_, err := client.Get(later, s.barePrefixIn(1))
+			_, err := client.Get(later, s.barePrefixInSecondStripe())
 			return err == nil
 		})
 		knownbug.Shows(s.t, "a write to a slow stripe that was given up delays lists and gets of a bare prefix", err)

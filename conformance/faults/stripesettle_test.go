@@ -17,7 +17,7 @@ func TestAGetOfABarePrefixSettlesTheWritesOfAllStripes(t *testing.T) {
 	play(t, layout{stripes: 2, rate: 20, proxied: true}, func(s *stage) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), 2*harness.Patience)
 		defer cancel()
-		groups, client, other := s.groups(), s.Client(s.shard), s.barePrefixIn(1)
+		groups, client, other := s.groups(), s.Client(s.shard), s.barePrefixInSecondStripe()
 		for name, cutLasts := range map[string]time.Duration{"brief": 700 * time.Millisecond, "long": time.Hour} {
 			key := s.keyIn(0, name)
 			s.must(s.putWithin(harness.Patience, client, key, "old"))
@@ -70,8 +70,9 @@ func TestARouterThatIsCutFromOneStripeReadsTheOthers(t *testing.T) {
 	})
 }
 
-// barePrefixIn returns one that belongs to a stripe, as a key.
-func (s *stage) barePrefixIn(stripe int) string {
+// barePrefixInSecondStripe returns one that belongs to that stripe, as a key.
+func (s *stage) barePrefixInSecondStripe() string {
+	const stripe = 1
 	for i := 0; ; i++ {
 		prefix := s.keyIn(stripe, fmt.Sprint("other-", i)) + "/"
 		if topology.StripeOf([]byte(prefix), s.stripes) == stripe {
