@@ -205,6 +205,37 @@ func TestServedWatchesOutliveTheirApiservers(t *testing.T) {
 	w.want(t, "MODIFIED", version)
 }
 
+func TestWatchesOfUnchangedObjectsOutliveAllHistories(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	r := before(t, store.apiserver())
+	store.put("secrets", "shop", "changed", 10)
+	from := store.put("secrets", "shop", "same", 10)
+	node := r.node()
+	same, changed, absent := node.watch(namedSecret+"same", from), node.watch(namedSecret+"changed", from), node.watch(namedSecret+"absent", from)
+	services := node.watch(allServices, from)
+	r.awaitServed(store, 4)
+	same.want(t, "MODIFIED", store.put("secrets", "shop", "same", 10))
+	from = store.version()
+
+	store.restartAll(false, mockChange{resource: "secrets", namespace: "shop", name: "changed"})
+	returning := node.watch(namedSecret+"same", from)
+	for _, w := range []watchReader{changed, absent, services} {
+		w.want(t, "END", 0)
+	}
+	node.watch(namedSecret+"changed", from).want(t, "ERROR", 0)
+	node.watch(namedSecret+"same", from-1).want(t, "ERROR", 0)
+	r.awaitServed(store, 2)
+	version := store.put("secrets", "shop", "same", 10)
+	same.want(t, "MODIFIED", version)
+	returning.want(t, "MODIFIED", version)
+
+	// After a restore an object's old version proves nothing.
+	store.restartAll(true, mockChange{resource: "services"})
+	same.want(t, "END", 0)
+	node.watch(namedSecret+"same", version).want(t, "ERROR", 0)
+}
+
 // Watchers leave at random, and resume at either gateway from the last version that they have seen.
 func TestWatchersThatMoveBetweenGatewaysMissNothing(t *testing.T) {
 	t.Parallel()

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"net/http"
 	"sync"
 	"time"
 
 	"k8s.io/apimachinery/pkg/watch"
 
+	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/watchstream"
@@ -26,8 +28,11 @@ type takeover struct {
 	splitter watchstream.Splitter
 	initial  bool   // the caller has yet to get the bookmark after its initial events
 	reached  uint64 // or 0 while that is not known
-	taken    bool
-	retry    *time.Timer
+	flowing  bool   // the caller has had some of the body
+	// expiry is held back while the feed may yet resume the watch. It is the apiserver's word that the version is too old, at which the caller would list again.
+	expiry []byte
+	over   bool // the caller needs nothing more of the relay
+	retry  *time.Timer
 }
 
 // acceptedEncoding returns that of an answer with this head, if it is a success that the gateway can read.
@@ -62,9 +67,15 @@ func (t *takeover) Began(status int, fields []h2.Field, last bool) {
 func (t *takeover) Received(data []byte, last bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.taken {
+	if t.over || t.expiry != nil {
 		return
 	}
+	if !t.flowing && t.isWholeExpiry(data) {
+		t.expiry = bytes.Clone(data)
+		t.tryLocked(firstRetry)
+		return
+	}
+	t.flowing = true
 	t.request.Received(data, last)
 	if last || t.request.cut {
 		t.giveUpLocked()
@@ -73,6 +84,14 @@ func (t *takeover) Received(data []byte, last bool) {
 		data = t.followLocked(data)
 	}
 	t.tryLocked(firstRetry)
+}
+
+func (t *takeover) isWholeExpiry(data []byte) bool {
+	if t.feed == nil || t.reached == 0 || !apicall.BeginsExpired(data) {
+		return false
+	}
+	frame, _, _ := (&watchstream.Splitter{Encoding: t.splitter.Encoding}).Next(data) // an error leaves no frame
+	return len(frame) == len(data)
 }
 
 // followLocked reads up to the end of a frame, and returns the rest.
@@ -99,7 +118,7 @@ func (t *takeover) followLocked(data []byte) (rest []byte) {
 func (t *takeover) Failed(err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.taken {
+	if !t.over && t.expiry == nil {
 		t.giveUpLocked()
 		t.request.Failed(err)
 	}
@@ -122,11 +141,13 @@ func (t *takeover) tryLocked(wait time.Duration) {
 	if t.feed == nil || t.reached == 0 || t.splitter.Held() > 0 {
 		return
 	}
-	t.taken = t.feed.Continue(t.request.servedCaller(t.read), t.reached)
+	recovering := t.feed.Recovering()
 	switch {
-	case t.taken:
-		t.feed = nil
-		t.request.relay.Load().Cancel()
+	case t.feed.Continue(t.request.servedCaller(t.read), t.reached):
+		t.endRelayLocked()
+	case t.expiry != nil && (!recovering || wait > lastRetry):
+		t.request.Received(t.expiry, true)
+		t.endRelayLocked()
 	case wait <= lastRetry:
 		t.retry = time.AfterFunc(wait, func() {
 			t.mu.Lock()
@@ -134,4 +155,9 @@ func (t *takeover) tryLocked(wait time.Duration) {
 			t.tryLocked(2 * wait)
 		})
 	}
+}
+
+func (t *takeover) endRelayLocked() {
+	t.feed, t.over = nil, true
+	t.request.relay.Load().Cancel()
 }

@@ -16,6 +16,9 @@ import (
 	"testing"
 	"time"
 
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+
 	"example.com/keyspace.git/internal/gateway/apicall"
 )
 
@@ -30,6 +33,9 @@ type mockStore struct {
 	ownLists  int
 	forbidden map[string]bool // users
 	listDelay time.Duration
+	// oldest is where the apiservers' histories begin, if that is later than their starts. The store has none before compacted.
+	oldest, compacted int
+	restarted         chan struct{}
 }
 
 const firstVersion = 100
@@ -37,13 +43,28 @@ const firstVersion = 100
 type mockChange struct{ resource, namespace, name, object string }
 
 func newMockStore() *mockStore {
-	return &mockStore{changed: make(chan struct{}), open: map[string]int{}, forbidden: map[string]bool{}}
+	return &mockStore{changed: make(chan struct{}), restarted: make(chan struct{}), open: map[string]int{}, forbidden: map[string]bool{}}
 }
 
 func locked[T any](s *mockStore, f func() T) T {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return f()
+}
+
+// restartAll ends every watch, and has the apiservers forget their histories, with what meanwhile changes.
+func (s *mockStore) restartAll(restored bool, meanwhile ...mockChange) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range meanwhile {
+		s.putLocked(c.resource, c.namespace, c.name, 10)
+	}
+	s.oldest = firstVersion + len(s.changes)
+	if restored {
+		s.compacted = s.oldest
+	}
+	close(s.restarted)
+	s.restarted = make(chan struct{})
 }
 
 func (s *mockStore) version() int {
@@ -62,6 +83,10 @@ func (s *mockStore) forbid(user string) {
 func (s *mockStore) put(resource, namespace, name string, bytes int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.putLocked(resource, namespace, name, bytes)
+}
+
+func (s *mockStore) putLocked(resource, namespace, name string, bytes int) int {
 	version := firstVersion + len(s.changes) + 1
 	object := fmt.Sprintf(`{"metadata":{"name":%q,"namespace":%q,"resourceVersion":"%d"},"fromANewerRelease":%q}`, name, namespace, version, strings.Repeat("x", bytes))
 	s.changes = append(s.changes, mockChange{resource, namespace, name, object})
@@ -94,6 +119,8 @@ func (s *mockStore) apiserver() http.HandlerFunc {
 			http.Error(w, "forbidden to "+user, http.StatusForbidden)
 		case query.Has("watch"):
 			s.watch(w, r, oldest, selects)
+		case strings.Contains(r.Header.Get("Accept"), "PartialObjectMetadataList"):
+			s.listMetadata(w, r, selects)
 		default:
 			objects, version := s.list(selects)
 			if user == "" && name == "" {
@@ -102,6 +129,23 @@ func (s *mockStore) apiserver() http.HandlerFunc {
 			fmt.Fprintf(w, `{"metadata":{"resourceVersion":"%d"},"items":[%s]}`, version, strings.Join(objects, ","))
 		}
 	}
+}
+
+// listMetadata gives one object in each page.
+func (s *mockStore) listMetadata(w http.ResponseWriter, r *http.Request, selects func(mockChange) bool) {
+	exact, err := strconv.Atoi(r.URL.Query().Get("resourceVersion"))
+	if err == nil && exact < locked(s, func() int { return s.compacted }) {
+		w.WriteHeader(http.StatusGone)
+		return
+	}
+	objects, version := s.list(selects)
+	page := metav1.PartialObjectMetadataList{ListMeta: metav1.ListMeta{ResourceVersion: fmt.Sprint(version)}}
+	at, _ := strconv.Atoi(r.URL.Query().Get("continue"))
+	if at < len(objects) {
+		page.Items, page.Continue = make([]metav1.PartialObjectMetadata, 1), fmt.Sprint(at+1)
+		_ = json.Unmarshal([]byte(objects[at]), &page.Items[0])
+	}
+	fmt.Fprintf(w, "k8s\x00%s", must((&runtime.Unknown{Raw: must(page.Marshal())}).Marshal()))
 }
 
 func (s *mockStore) list(selects func(mockChange) bool) (objects []string, version int) {
@@ -132,6 +176,7 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 		}
 		send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d","annotations":{"k8s.io/initial-events-end":"true"}}}`, after))
 	}
+	restarted := locked(s, func() chan struct{} { oldest = max(oldest, s.oldest); return s.restarted })
 	if after < oldest {
 		send("ERROR", fmt.Sprintf(`{"message":"too old resource version: %d (%d)","code":410}`, after, oldest))
 		return
@@ -141,7 +186,11 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 	for {
 		s.mu.Lock()
 		news, changed := s.changes[min(after-firstVersion, len(s.changes)):], s.changed
+		ended := restarted != s.restarted
 		s.mu.Unlock()
+		if ended {
+			return
+		}
 		for _, c := range news {
 			after++
 			if selects(c) {
@@ -151,6 +200,7 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 		w.(http.Flusher).Flush()
 		select {
 		case <-changed:
+		case <-restarted:
 		case <-timeout:
 			send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d"}}`, after))
 			return

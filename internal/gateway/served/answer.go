@@ -277,9 +277,11 @@ func (a *Answer) endIfStuck() {
 
 // endWatch ends the stream cleanly. It completes the frame that it has begun if there is room, since clients before 1.33 list again after half an event.
 func (a *Answer) endWatch(lost bool) {
-	if lost && a.feed.isOpen() {
+	a.feed.mu.Lock()
+	if lost && !a.cursor.Dismissed() {
 		a.feed.server.slow.Add(1)
 	}
+	a.feed.mu.Unlock()
 	var tail []byte
 	if a.midFrame {
 		tail, a.tailBytes = a.rest, int64(len(a.rest))

@@ -20,8 +20,7 @@ const (
 	lately = time.Second
 	// A feed that no apiserver has served for this long ends its watches.
 	longestSilence = time.Minute
-	idleFeedLife   = 2 * time.Minute
-	// A caller hears of a newer version each minute, so it can resume after a few minutes away.
+	// A caller hears of a newer version each minute, so it can resume after a few minutes away. A feed is kept as long with no caller, and its log with no apiserver.
 	historyAge = 5 * time.Minute
 	// A single object's event is kept only for the callers that watch it already.
 	namedFrameAge = 30 * time.Second
@@ -41,6 +40,7 @@ type Feed struct {
 
 	mu      sync.Mutex
 	log     *watchlog.Log // or nil
+	gap     *gap          // or nil. The log goes on from its end
 	counted int64         // the log's bytes, as the server and the room know them
 	edition int64         // rises with each event, and each new log
 }
@@ -72,7 +72,7 @@ func markNow(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
 func (f *Feed) isOpen() bool    { return isRecent(&f.openAt, lately) }
 func (f *Feed) isCurrent() bool { return isRecent(&f.currentAt, lately) }
 
-// tend keeps the log within its limits, and returns when nobody wants the feed.
+// tend keeps the log within its limits, ends the watches while the feed is silent, and returns when nobody wants the feed.
 func (f *Feed) tend(ctx context.Context) {
 	for pause.For(ctx, lately) {
 		readers := 0
@@ -80,6 +80,10 @@ func (f *Feed) tend(ctx context.Context) {
 		if f.log != nil {
 			f.trimLocked()
 			readers = f.log.Readers()
+		}
+		if readers > 0 && !isRecent(&f.currentAt, longestSilence) {
+			f.server.Log.Warn("ending the watches that the gateway serves of a resource, since no apiserver has served it for a minute", "resource", f.name)
+			f.log.Dismiss()
 		}
 		f.mu.Unlock()
 		if readers == 0 && f.server.retireIfUnwanted(f) {
@@ -96,7 +100,10 @@ func (f *Feed) trimLocked() {
 		limits.FrameAge = namedFrameAge
 	}
 	f.log.Trim(time.Now(), limits)
-	f.countLocked(f.log.Bytes())
+	if f.gap != nil && (f.log.Floor() > f.gap.to || time.Since(f.gap.at) > historyAge) {
+		f.gap = nil
+	}
+	f.countLocked(f.log.Bytes() + f.gap.bytes())
 }
 
 func (f *Feed) countLocked(bytes int64) {
@@ -114,7 +121,7 @@ func (f *Feed) replaceLog(next *watchlog.Log) {
 	if f.log != nil {
 		f.log.Close()
 	}
-	f.log = next
+	f.log, f.gap = next, nil
 	f.edition++
 	f.countLocked(0)
 }
@@ -163,5 +170,14 @@ func (f *Feed) currentEdition() int64 {
 func (f *Feed) join(a *Answer, object string, after uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.gap != nil && after < f.gap.to && f.gap.unchanged(object, after) {
+		after = f.gap.to
+	}
 	return f.log != nil && f.isOpen() && f.log.Join(&a.cursor, a, object, after)
+}
+
+// Recovering reports whether the feed may soon resume watches that the apiservers cannot.
+func (f *Feed) Recovering() bool {
+	_, hasLog := f.version()
+	return hasLog && !f.isOpen()
 }

@@ -36,7 +36,7 @@ var (
 	errExpired    = errors.New("the apiserver no longer has the events after the feed's version")
 	errWentBack   = errors.New("the store's version is below the feed's, so it has been restored")
 	errServerSwap = errors.New("other apiservers are the healthiest now")
-	errSilent     = errors.New("no apiserver has served the feed for a minute")
+	errSilent     = errors.New("no apiserver has served the feed for minutes")
 	errCutShort   = errors.New("the apiserver has ended the watch at once")
 )
 
@@ -95,7 +95,7 @@ func (w *follower) report(err error) {
 }
 
 func (w *follower) dropLog(why error) {
-	if isRecent(&w.feed.openAt, 2*longestSilence) {
+	if isRecent(&w.feed.openAt, longestSilence) {
 		w.feed.server.Log.Warn("ending the watches that the gateway serves of a resource", "resource", w.feed.name, "because", why)
 	}
 	w.feed.replaceLog(nil)
@@ -103,7 +103,7 @@ func (w *follower) dropLog(why error) {
 }
 
 func (w *follower) silent() bool {
-	return time.Since(w.began) > longestSilence && !isRecent(&w.feed.currentAt, longestSilence)
+	return time.Since(w.began) > historyAge && !isRecent(&w.feed.currentAt, historyAge)
 }
 
 // healthiest returns the apiservers that are as well as any.
@@ -121,13 +121,12 @@ func healthiest(set *upstream.Set) []*upstream.Server {
 func (w *follower) round(ctx context.Context, length time.Duration) error {
 	servers := healthiest(w.feed.server.APIServers)
 	able := slices.DeleteFunc(slices.Clone(servers), func(s *upstream.Server) bool { return slices.Contains(w.expired, s) })
-	if len(able) == 0 {
-		w.dropLog(errExpired)
-		able = servers
-	}
 	from, hasLog := w.feed.version()
-	if hasLog && w.silent() {
+	switch {
+	case hasLog && w.silent():
 		return errSilent
+	case len(able) == 0:
+		return w.passExpiry(ctx, servers[rand.N(len(servers))], from)
 	}
 	server := able[rand.N(len(able))]
 	if !hasLog {
@@ -143,6 +142,27 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 	err := w.watch(ctx, server, servers, from, length)
 	if errors.Is(err, errExpired) {
 		w.expired = append(w.expired, server)
+	}
+	return err
+}
+
+// passExpiry is for a log that no apiserver can continue. It crosses the gap if that may save callers their lists, and otherwise drops the log.
+func (w *follower) passExpiry(ctx context.Context, server *upstream.Server, reached uint64) error {
+	f := w.feed
+	if !f.byName || f.openAt.Load() == nil {
+		w.dropLog(errExpired)
+		return errExpired
+	}
+	g, err := f.readGap(ctx, server, reached)
+	refusal, refused := errors.AsType[*upstream.StatusError](err)
+	switch {
+	case err == nil:
+		f.crossGap(g)
+		w.expired = nil
+		w.restarts++
+		return errExpired
+	case errors.Is(err, errTooLarge), refused && refusal.Code == http.StatusGone:
+		w.dropLog(err)
 	}
 	return err
 }
@@ -183,15 +203,13 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 // A refusal of the version comes just after the answer's head, so the feed counts as open only from a later tick.
 func (w *follower) supervise(ctx context.Context, server *upstream.Server, servers []*upstream.Server, opened *atomic.Bool) error {
 	for tick, wasOpen := tickEvery/5, false; pause.For(ctx, tick); wasOpen = opened.Load() {
+		// The head itself is a sign of life, also from an apiserver that is too busy to pass its checks.
+		if wasOpen && (server.Ready() || tick != tickEvery) {
+			markNow(&w.feed.currentAt)
+		}
 		if wasOpen {
 			tick = tickEvery
 			markNow(&w.feed.openAt)
-		}
-		if wasOpen && server.Ready() {
-			markNow(&w.feed.currentAt)
-		}
-		if w.silent() {
-			return errSilent
 		}
 		if !slices.Equal(servers, healthiest(w.feed.server.APIServers)) {
 			return errServerSwap
@@ -271,12 +289,17 @@ func (f *Feed) get(ctx context.Context, server *upstream.Server, query url.Value
 	return response, nil
 }
 
-// storeVersion reads the store's present version through an apiserver, by a consistent list of one object that need not exist.
+// probeURI is that of a list of one object, which need not exist.
+func (f *Feed) probeURI() string {
+	return f.path(metav1.NamespacePublic) + "?fieldSelector=metadata.name%3D" + questionLabel
+}
+
+// storeVersion reads the store's present version through an apiserver.
 func (f *Feed) storeVersion(ctx context.Context, server *upstream.Server) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var list struct{ Metadata metav1.ListMeta }
-	err := server.Ask(ctx, http.MethodGet, f.path(metav1.NamespacePublic)+"?fieldSelector=metadata.name%3D"+questionLabel, "", nil, &list)
+	err := server.Ask(ctx, http.MethodGet, f.probeURI(), "", nil, &list)
 	if err != nil {
 		return 0, err
 	}

@@ -4,7 +4,7 @@
 // Only once the apiserver has accepted it is it handed to this package, and ended there.
 //
 //	read.go      which requests can be served
-//	feed.go      one selection's log of events, which follow.go fills from the apiservers
+//	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go and gap.go
 //	snapshot.go  one list that many callers share
 //	answer.go    one caller's place in those, to which sender.go gives turns as link.go allows
 package served
@@ -71,7 +71,7 @@ func (s *Server) Feed(read Read, encoding watchstream.Encoding) *Feed {
 func (s *Server) retireIfUnwanted(f *Feed) (retired bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if time.Since(f.wantedAt) < idleFeedLife {
+	if time.Since(f.wantedAt) < historyAge {
 		return false
 	}
 	delete(s.feeds, f.feedKey)

@@ -14,12 +14,22 @@ type Cursor struct {
 	after  uint64 // the version at which it has joined
 	next   int    // the number of its next frame
 	index  int    // among the topic's cursors
+
+	dismissed bool
 }
+
+func (c *Cursor) dismiss() {
+	c.dismissed = true
+	c.reader.Wake()
+}
+
+// Dismissed reports whether the reader has lost its place by no fault of its own.
+func (c *Cursor) Dismissed() bool { return c.dismissed }
 
 // Peek returns the next frame, or nil if the reader has had all. If lost, an event that the reader needs is gone, and it must leave.
 func (c *Cursor) Peek() (data []byte, lost bool) {
 	t := c.topic
-	if c.log.closed || c.next < t.first && t.floor > c.after {
+	if c.dismissed || c.next < t.first && t.floor > c.after {
 		return nil, true
 	}
 	// A reader that has joined ahead of the log passes over what it has had elsewhere.

@@ -21,7 +21,6 @@ type Log struct {
 	frameless      int      // how many of the first changes no longer have frames
 	bytes          int64
 	readers        int
-	closed         bool
 }
 
 // A topic is the events that one reader gets: those of one object in a log by name, and otherwise all.
@@ -53,6 +52,9 @@ func New(after uint64, byName bool) *Log {
 
 // Version returns how far the log has come.
 func (l *Log) Version() uint64 { return l.version }
+
+// Floor returns the oldest version at which a reader may join.
+func (l *Log) Floor() uint64 { return l.floor }
 
 // Bytes returns about how much memory the log holds, without its readers.
 func (l *Log) Bytes() int64 { return l.bytes }
@@ -159,27 +161,46 @@ func (l *Log) dropOldestChange() {
 	l.changes[0] = change{}
 	l.changes = l.changes[1:]
 	l.frameless--
-	l.floor = oldest.version
+	l.floor = max(l.floor, oldest.version)
 	l.bytes -= int64(changeBytes + len(oldest.topic.name))
 	oldest.topic.changes--
 	l.forgetIfUnused(oldest.topic)
 }
 
-// Close drops all that the log holds. Its readers are woken, and have lost their places. Nothing may be appended afterwards.
+// Skip takes the log to a version without the events on the way. A reader keeps its place if its object is
+// unchanged from the given version up to there, or if it has joined past there. Any other is woken, and has lost it.
+func (l *Log) Skip(to uint64, unchanged func(name string, since uint64) bool) {
+	for _, t := range l.topics {
+		for _, c := range t.cursors {
+			if c.after < to && !unchanged(t.name, c.Reached()) {
+				c.dismiss()
+			}
+		}
+	}
+	l.floor, l.version = to, to
+}
+
+// Dismiss wakes all readers, which have lost their places.
+func (l *Log) Dismiss() {
+	for _, t := range l.topics {
+		for _, c := range t.cursors {
+			c.dismiss()
+		}
+	}
+}
+
+// Close drops all that the log holds. It dismisses the readers, which may then only leave. The log takes no more events or readers.
 func (l *Log) Close() {
-	l.closed = true
+	l.Dismiss()
 	for _, t := range l.topics {
 		t.frames = nil
-		for _, c := range t.cursors {
-			c.reader.Wake()
-		}
 	}
 	l.topics, l.changes, l.frameless, l.bytes = nil, nil, 0, 0
 }
 
 // Join places a new cursor after a version, which may be ahead of the log's. It reports false if the log cannot give every event after that.
 func (l *Log) Join(c *Cursor, reader Reader, name string, after uint64) bool {
-	if l.closed || after < l.floor {
+	if after < l.floor {
 		return false
 	}
 	t := l.topicOf(name)

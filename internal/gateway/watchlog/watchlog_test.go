@@ -148,6 +148,16 @@ func (m *model) loseFeed() {
 	}
 }
 
+// skip misses some events, and tells the log which objects have had none.
+func (m *model) skip() {
+	for range m.dice.IntN(4) {
+		m.write()
+	}
+	m.log.Skip(m.version, func(name string, since uint64) bool {
+		return !slices.ContainsFunc(m.events, func(e event) bool { return e.version > since && (e.name == name || !m.byName) })
+	})
+}
+
 func (m *model) step() {
 	switch roll := m.dice.IntN(1000); {
 	case roll < 200:
@@ -159,6 +169,8 @@ func (m *model) step() {
 		m.log.Advance(m.version)
 	case roll < 333:
 		m.loseFeed()
+	case roll < 338:
+		m.skip()
 	case roll < 400 || len(m.readers) == 0:
 		m.join()
 	case roll < 430:
