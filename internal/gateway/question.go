@@ -20,7 +20,6 @@ func (f *framed) prepareToServe(relay *upstream.Relay) {
 	case f.asksOnly:
 		relay.Head.URI, relay.Receiver = f.path+"?"+served.Question(f.query), &question{request: f}
 	case f.Kind == apicall.Watch:
-		relay.Head.Fields = slices.DeleteFunc(slices.Clone(f.head.Fields), func(field h2.Field) bool { return field.Name == "accept-encoding" })
 		relay.Receiver = &takeover{request: f, read: *f.servable}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"k8s.io/apimachinery/pkg/watch"
 
-	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/watchstream"
@@ -70,7 +69,7 @@ func (t *takeover) Received(data []byte, last bool) {
 	if t.over || t.expiry != nil {
 		return
 	}
-	if !t.flowing && t.isWholeExpiry(data) {
+	if !t.flowing && t.isExpiry(data) {
 		t.expiry = bytes.Clone(data)
 		t.tryLocked(firstRetry)
 		return
@@ -86,12 +85,13 @@ func (t *takeover) Received(data []byte, last bool) {
 	t.tryLocked(firstRetry)
 }
 
-func (t *takeover) isWholeExpiry(data []byte) bool {
-	if t.feed == nil || t.reached == 0 || !apicall.BeginsExpired(data) {
+// isExpiry takes the first bytes of the body. A relay passes an event on whole, unless it is far larger than this one.
+func (t *takeover) isExpiry(data []byte) bool {
+	if t.feed == nil || t.reached == 0 {
 		return false
 	}
-	frame, _, _ := (&watchstream.Splitter{Encoding: t.splitter.Encoding}).Next(data) // an error leaves no frame
-	return len(frame) == len(data)
+	event, err := t.splitter.Encoding.Read(data)
+	return err == nil && event.Type == watch.Error && bytes.Contains(event.Object, []byte("too old resource version"))
 }
 
 // followLocked reads up to the end of a frame, and returns the rest.
