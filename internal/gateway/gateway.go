@@ -65,7 +65,7 @@ type Options struct {
 	Log   *slog.Logger
 }
 
-// A Gateway holds no data. Of other gateways it knows only how many connections they have, and have room for.
+// A Gateway stores nothing. Of other gateways it knows only how many connections they have, and have room for.
 type Gateway struct {
 	options     Options
 	credentials atomic.Pointer[identity.Credentials]
