@@ -23,6 +23,8 @@ const (
 	redialEvery = 100 * time.Millisecond
 	// A router that has given no answer for this long is passed over.
 	shortSilence = 20 * time.Millisecond
+	// The routers on the gateway's own machine are left only after this long, which is more than a bulk shard's commits are apart.
+	localSilence = 100 * time.Millisecond
 )
 
 // A router is one of a shard's endpoints.
@@ -100,13 +102,23 @@ func (r *router) betterThan(other *router) bool {
 	return r.Owed() < other.Owed()
 }
 
-// choose returns the better of two connected routers.
-func choose(routers []router) (best *router, conn *rpc.Conn) {
+// choose prefers the routers on the gateway's own machine. A call to another machine's router takes more packets, shares fewer with other calls,
+// and waits whenever that machine's apiserver has all its cores. See journal/routers-beside-the-gateways.md.
+func choose(routers []router) (*router, *rpc.Conn) {
+	local, conn := betterOfTwo(routers, (*rpc.Conn).IsLocal)
+	if conn != nil && !local.SilentFor(localSilence) {
+		return local, conn
+	}
+	return betterOfTwo(routers, func(*rpc.Conn) bool { return true })
+}
+
+// betterOfTwo draws two of the routers that have a wanted connection.
+func betterOfTwo(routers []router, wanted func(*rpc.Conn) bool) (best *router, conn *rpc.Conn) {
 	first := int(rand.Int32() >> 1)
 	for i := range routers {
 		r := &routers[(first+i)%len(routers)]
 		switch c := r.conn.Load(); {
-		case c == nil:
+		case c == nil || !wanted(c):
 		case best == nil:
 			best, conn = r, c
 		case r.betterThan(best):

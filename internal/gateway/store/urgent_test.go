@@ -123,9 +123,14 @@ func TestReadsAndGrantsPassASilentRouter(t *testing.T) {
 }
 
 func openRouters(t *testing.T, script func(*rpc.Server)) *Shard {
+	return openRoutersAt(t, []string{"127.0.0.1", "127.0.0.1"}, script)
+}
+
+// openRoutersAt takes two hosts.
+func openRoutersAt(t *testing.T, hosts []string, script func(*rpc.Server)) *Shard {
 	var addresses []string
-	for range 2 {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+	for _, host := range hosts {
+		listener, err := net.Listen("tcp", host+":0")
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -27,7 +27,7 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time, pa
 	if !start.IsZero() && time.Now().After(start) {
 		return nil, late
 	}
-	safe := kit.APIServers[min(1, len(kit.APIServers)-1):] // from a fault of the first
+	safe := kit.ForNodes()[min(1, len(kit.ForNodes())-1):] // from a fault of the first
 	player, err := o.join(ctx, kit, safe[rand.N(len(safe))])
 	if err != nil {
 		return nil, err

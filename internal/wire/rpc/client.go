@@ -41,6 +41,7 @@ type Conn struct {
 	t                 transport
 	scheme, authority string
 	greeted           chan struct{}
+	local             bool
 
 	// The rest is guarded by t.mu.
 	timer *time.Timer
@@ -61,6 +62,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 	if err != nil {
 		return nil, err
 	}
+	local := socket.LocalAddr().(*net.TCPAddr).IP.Equal(socket.RemoteAddr().(*net.TCPAddr).IP)
 	if q := quick.New(socket); q != nil {
 		socket = q
 	}
@@ -74,6 +76,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 		scheme, conn = "https", tlsio.Client(socket, config)
 	}
 	c := newConn(conn, socket, scheme, address)
+	c.local = local
 	c.t.mu.Lock()
 	c.t.outLocked().add([]byte(http2.ClientPreface))
 	c.t.greetLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
@@ -103,6 +106,9 @@ func newConn(conn, socket net.Conn, scheme, authority string) *Conn {
 	c.timer = time.AfterFunc(math.MaxInt64, c.expireCalls)
 	return c
 }
+
+// IsLocal reports whether both ends have the same IP address, and so are on one machine.
+func (c *Conn) IsLocal() bool { return c.local }
 
 // Err returns nil while the connection takes new calls, and afterwards the reason.
 func (c *Conn) Err() error {

@@ -34,7 +34,7 @@ func (k *Kit) apiserverCommand(at Address, storeFlags []string) []string {
 // gatewayCommand takes the flags by which direct writes would find the store.
 func (k *Kit) gatewayCommand(program string, at Address, storeFlags ...string) []string {
 	var apiservers []string
-	for _, address := range k.APIServers {
+	for _, address := range k.ForNodes() {
 		apiservers = append(apiservers, "https://"+address.String())
 	}
 	proxy := k.pair("front-proxy-client")

@@ -46,8 +46,12 @@ type Servers struct {
 type Flags struct {
 	Direct                       string // the gateways' --direct, if any
 	LeaseAPIServers              int    // how many of the first apiservers the gateways keep for Leases
+	ControlAPIServers            int    // how many of the last ones no node reaches
 	APIServerFlags, GatewayFlags []string
 }
+
+// ForNodes returns the apiservers that are not kept for the control plane.
+func (s Servers) ForNodes() []Address { return s.APIServers[:len(s.APIServers)-s.ControlAPIServers] }
 
 // Check says why the flags do not fit so many servers.
 func (f Flags) Check(apiservers, gateways int) error {
@@ -56,6 +60,8 @@ func (f Flags) Check(apiservers, gateways int) error {
 		return errors.New("direct writes and apiservers for Leases need a gateway")
 	case f.LeaseAPIServers < 0 || f.LeaseAPIServers >= apiservers:
 		return fmt.Errorf("of %d apiservers, 0 to %d can be kept for Leases", apiservers, apiservers-1)
+	case f.ControlAPIServers < 0 || f.ControlAPIServers >= apiservers-f.LeaseAPIServers:
+		return fmt.Errorf("of %d apiservers, 0 to %d can be kept for the control plane", apiservers, apiservers-f.LeaseAPIServers-1)
 	}
 	return nil
 }
@@ -111,7 +117,7 @@ func (k *Kit) lastAPIServer() Address { return k.APIServers[len(k.APIServers)-1]
 func (k *Kit) Fronts() map[string]string {
 	role, addresses := Gateway, k.Gateways
 	if len(addresses) == 0 {
-		role, addresses = APIServer, k.APIServers
+		role, addresses = APIServer, k.ForNodes()
 	}
 	fronts := map[string]string{}
 	for i, address := range addresses {
