@@ -10,6 +10,8 @@ rules:
     verbs: [list, watch]
   - {apiGroups: [rbac.authorization.k8s.io], resources: [clusterroles, clusterrolebindings], verbs: [list, watch]}
   - {nonResourceURLs: [/metrics, /metrics/slis], verbs: [get]}
+  # To tell a webhook that holds nodes' statuses from a store that is down.
+  - {apiGroups: [""], resources: [nodes], resourceNames: [keyspace-gateway-probe], verbs: [get]}
   # For served watches. If you leave a resource out, the gateway forwards its watches.
   - {apiGroups: [""], resources: [services, configmaps, secrets, nodes], verbs: [list, watch]}
   - {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}

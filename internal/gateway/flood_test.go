@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/gateway/gate"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestAFloodIsShedAndNothingRefusedIsApplied(t *testing.T) {
@@ -166,12 +164,15 @@ func TestAnAPIServerHoldsFewRequestsForNodesWhileTheirShardIsDown(t *testing.T) 
 	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
 		var held atomic.Int64
 		quorum := make(chan struct{})
-		node := speaking(before(t, func(_ http.ResponseWriter, r *http.Request) {
+		r := newRig(t)
+		a := r.apiserver(func(_ http.ResponseWriter, r *http.Request) {
 			if r.URL.RawQuery == "" {
 				held.Add(1)
 				<-quorum
 			}
-		}).node())
+		})
+		a.lacksStore.Store(true)
+		node := speaking(r.start(a).node())
 		var all sync.WaitGroup
 		for range 20 {
 			node.call("GET", otherPath+"?resourceVersion=0", "").want(t, 200)
@@ -294,23 +295,38 @@ func TestAHungWebhookForSomeNodesStatusesHoldsUpNoOthers(t *testing.T) {
 
 func TestTheFirstStatusesThatHangHoldUpNoOthers(t *testing.T) {
 	t.Parallel()
-	r := hangPool(t, 4, true, 4)
-	knownbug.Shows(t, "a webhook that begins to hang for some nodes' statuses", refusalOfStatus(t, r.node(), otherPath))
+	hangPool(t, 4, true, 4).node().call("PATCH", otherPath+"/status", "{}").want(t, 200)
 }
 
 func TestHungStatusesHoldUpNoNodeThatIsNewToTheGateway(t *testing.T) {
 	t.Parallel()
 	r := hangPool(t, 20, false, 3)
-	newcomer := r.client(issue(r.ca, time.Hour, "system:node:new", "system:nodes"))
-	knownbug.Shows(t, "a hung webhook holds up the first status of another node", refusalOfStatus(t, newcomer, "/api/v1/nodes/new"))
+	r.client(issue(r.ca, time.Hour, "system:node:new", "system:nodes")).call("PATCH", "/api/v1/nodes/new/status", "{}").want(t, 200)
 }
 
-// refusalOfStatus returns an error for 429, and fails the test for any other answer but 200.
-func refusalOfStatus(t *testing.T, node client, path string) error {
-	got := node.call("PATCH", path+"/status", "{}")
-	if got.status == http.StatusTooManyRequests {
-		return errors.New("another node's status got 429")
-	}
-	got.want(t, 200)
-	return nil
+func TestAHungStatusThatIsGivenUpEndsAtTheAPIServerAndMayHaveBeenApplied(t *testing.T) {
+	t.Parallel()
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		var ended atomic.Int64
+		r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+			ended.Add(1)
+		})
+		answers := make(chan answer, widestWindow+1)
+		for i := range cap(answers) {
+			node := speaking(r.client(issue(r.ca, time.Hour, fmt.Sprint("system:node:", i), "system:nodes")))
+			go func() {
+				got := answer{status: http.StatusTooManyRequests}
+				for got.status == http.StatusTooManyRequests { // as client-go does
+					got = node.call("PATCH", fmt.Sprint("/api/v1/nodes/", i, "/status"), "{}")
+				}
+				answers <- got
+			}()
+		}
+		if (<-answers).want(t, 504).header.Get("Retry-After") != "" {
+			t.Error("the answer has Retry-After")
+		}
+		eventually(t, "the request to end at the apiserver", func() bool { return ended.Load() > 0 })
+	})
 }

@@ -115,7 +115,12 @@ func (f *framed) Sent(bytes int) {
 
 func (f *framed) Gone() {
 	f.leave()
-	if relay := f.relay.Load(); relay != nil {
+	f.giveUp()
+}
+
+func (f *framed) giveUp() {
+	relay := f.relay.Load()
+	if relay != nil {
 		relay.Cancel()
 	}
 }

@@ -122,6 +122,7 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	}
 	go g.handler.brake.FollowLag(ctx, g.front.Loops.Lag)
 	go g.handler.tickPodTurns(ctx)
+	go g.handler.probeStalledStatuses(ctx)
 	go g.balanceLoad(ctx)
 	go g.reload(ctx)
 	go g.beat(ctx)

@@ -18,6 +18,7 @@ type handled struct {
 	request
 	in      *http.Request
 	verdict chan *apicall.Answer // nil to forward it
+	cancel  context.CancelFunc   // of a status's request to an apiserver
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
@@ -41,6 +42,11 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 		defer cancel()
 		defer h.watches.begin(r.peer, cancel)()
 		r.in, r.ctx = in.WithContext(ctx), ctx
+	}
+	if r.Kind == apicall.Status {
+		ctx, cancel := context.WithCancel(in.Context())
+		defer cancel()
+		r.in, r.cancel = in.WithContext(ctx), cancel
 	}
 	if r.unauthorized() {
 		r.refuse(rejected, apicall.Failure(apierrors.NewUnauthorized("Unauthorized")))
@@ -69,3 +75,5 @@ func (r *handled) reply(a apicall.Answer) {
 }
 
 func (r *handled) forward() { r.verdict <- nil }
+
+func (r *handled) giveUp() { r.cancel() }

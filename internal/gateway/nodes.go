@@ -2,11 +2,15 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
+	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/gate"
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // widestWindow is for each apiserver. By default one has at least 73 seats at the level node-high.
@@ -55,7 +59,7 @@ func (r *request) forwardInTurn() {
 	if r.Kind == apicall.Status {
 		waiting, cancel = context.WithDeadline(r.ctx, r.began.Add(statusPolicy.Patience))
 	}
-	window.Enter(waiting, sender, func(pass *gate.Pass) {
+	window.Enter(waiting, sender, r.way.giveUp, func(pass *gate.Pass) {
 		cancel()
 		if r.pass = pass; pass == nil {
 			r.turn.Leave(false)
@@ -64,6 +68,26 @@ func (r *request) forwardInTurn() {
 			r.way.forward()
 		}
 	})
+}
+
+// probedNode does not exist, but only the store can say so.
+const probedNode = "/api/v1/nodes/keyspace-gateway-probe"
+
+// probeStalledStatuses reads a Node whenever nodes' statuses are stalled, to learn whether the store or a webhook holds them. It returns when ctx ends.
+func (h *handler) probeStalledStatuses(ctx context.Context) {
+	const every, promptly = 100 * time.Millisecond, time.Second
+	for pause.For(ctx, every) {
+		if !h.nodes.statuses.Stalled() {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, promptly)
+		err := h.apiservers.Ask(asking, http.MethodGet, probedNode, nil, nil)
+		cancel()
+		refusal, refused := errors.AsType[*upstream.StatusError](err)
+		if err == nil || refused && fromTheStore(refusal.Code) {
+			h.nodes.statuses.StoreAnswers()
+		}
+	}
 }
 
 // fromTheStore reports whether an apiserver must have found, or missed, an object to give a status.

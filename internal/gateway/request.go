@@ -48,6 +48,8 @@ type way interface {
 	// reply may not keep the answer's fields or body.
 	reply(apicall.Answer)
 	forward()
+	// giveUp makes a status that has been forwarded fail, as if the apiserver's answer were lost.
+	giveUp()
 }
 
 func (r *request) sort(h *handler, peer *front.Peer, method, path, query, authorization string) {

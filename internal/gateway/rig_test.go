@@ -164,6 +164,10 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 			path == "/readyz" && a.lacksKMS.Load() && !slices.Contains(r.URL.Query()["exclude"], "kms-providers"):
 			w.WriteHeader(http.StatusInternalServerError)
 		case path == "/readyz" || path == "/api":
+		case path == probedNode && a.lacksStore.Load():
+			<-r.Context().Done()
+		case path == probedNode:
+			w.WriteHeader(http.StatusNotFound)
 		case strings.HasSuffix(path, "/selfsubjectreviews"):
 			var review authentication.SelfSubjectReview
 			if review.Status.UserInfo.Username = certificateName(r); !a.ignoresProxies.Load() {

@@ -56,13 +56,15 @@ type Pass struct {
 	sender uint64
 	doubt  doubt
 	since  time.Time
+	giveUp func() // nil once it has been called
 	ended  sync.Once
 }
 
 // Enter never waits. verdict gets a pass, or nil if ctx ends first. As with Join, it must not wait either. Sender 0 is not remembered.
-func (w *Window) Enter(ctx context.Context, sender uint64, verdict func(*Pass)) {
+// giveUp must make a request that has its pass fail soon, and not wait for that. Only StoreAnswers calls it.
+func (w *Window) Enter(ctx context.Context, sender uint64, giveUp func(), verdict func(*Pass)) {
 	w.mu.Lock()
-	pass := &Pass{window: w, sender: sender, doubt: w.judge(sender)}
+	pass := &Pass{window: w, sender: sender, doubt: w.judge(sender), giveUp: giveUp}
 	if w.hasPlace(pass.doubt) {
 		w.place(pass)
 		w.mu.Unlock()
@@ -138,13 +140,61 @@ func (w *Window) leave(p *Pass, answered bool, took time.Duration) {
 	} else if took >= overdueAfter {
 		w.size = max(w.size-1, leastWindow)
 	}
-	if took >= hungAfter || !answered && took >= overdueAfter {
+	switch {
+	case p.giveUp == nil:
+		w.remember(p.sender, lastHung)
+	case took >= hungAfter || !answered && took >= overdueAfter:
 		w.remember(p.sender, min(p.doubt+1, lastHung)) // once may have been the apiserver's fault
-	} else if answered {
+	case answered:
 		w.remember(p.sender, lastWasPrompt)
 	}
+	w.letWaitersIn()
+}
+
+func (w *Window) letWaitersIn() {
 	for next := w.next(); next != nil; next = w.next() {
 		next.letIn()
+	}
+}
+
+// hopeful counts the waiters whose senders are not known to hang.
+func (w *Window) hopeful() int {
+	return w.waiting[lastWasPrompt].Len() + w.waiting[lastIsUnknown].Len()
+}
+
+// Stalled reports whether senders that are not known to hang wait behind a request that is overdue. Either the store or a webhook holds that.
+func (w *Window) Stalled() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for p := range w.open {
+		if time.Since(p.since) >= overdueAfter {
+			return w.hopeful() > 0
+		}
+	}
+	return false
+}
+
+// StoreAnswers says that the store has just answered promptly, so that the requests which hang are a webhook's. The window opens fully.
+// If senders that are not known to hang still wait, it gives up as many hung requests. Not counting those would let them take the apiservers' seats for Leases.
+func (w *Window) StoreAnswers() {
+	w.mu.Lock()
+	w.size = w.most
+	w.letWaitersIn()
+	var giveUps []func()
+	wanted := w.hopeful()
+	for p := range w.open {
+		if p.giveUp == nil {
+			wanted--
+		}
+	}
+	for p := range w.open {
+		if len(giveUps) < wanted && p.giveUp != nil && time.Since(p.since) >= hungAfter {
+			giveUps, p.giveUp = append(giveUps, p.giveUp), nil
+		}
+	}
+	w.mu.Unlock()
+	for _, giveUp := range giveUps {
+		giveUp()
 	}
 }
 

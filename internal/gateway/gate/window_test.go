@@ -2,10 +2,13 @@ package gate
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // A crowd is senders that each keep one request in a window, or waiting for it.
@@ -18,7 +21,7 @@ func (c *crowd) send(ctx context.Context, w *Window, first, senders uint64, take
 			for ctx.Err() == nil {
 				waiting, cancel := context.WithTimeout(ctx, 5*time.Second)
 				verdict := make(chan *Pass, 1)
-				w.Enter(waiting, first+i, func(p *Pass) { verdict <- p })
+				w.Enter(waiting, first+i, func() {}, func(p *Pass) { verdict <- p })
 				pass := <-verdict
 				if cancel(); pass == nil {
 					c.refused.Add(1)
@@ -143,6 +146,55 @@ func TestOneSlowAnswerDoesNotPutASenderAmongTheHung(t *testing.T) {
 		well, _ := send(100, 1, 100*time.Millisecond, true)
 		if time.Sleep(time.Minute); well.refused.Load() > 0 {
 			t.Errorf("%d of its requests were refused", well.refused.Load())
+		}
+	})
+}
+
+// A thousand nodes post every five minutes, and a webhook begins to hang for every second one. Those then try every 10 s.
+func TestAWebhookThatBeginsToHangCostsOtherSendersNothingWhileTheStoreAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWindow(16)
+		ctx, end := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer end()
+		var all sync.WaitGroup
+		var open, served atomic.Int64
+		post := func(sender uint64, takes time.Duration) (answered bool) {
+			waiting, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			underWay, giveUp := context.WithCancel(t.Context())
+			defer giveUp()
+			verdict := make(chan *Pass, 1)
+			w.Enter(waiting, sender, giveUp, func(p *Pass) { verdict <- p })
+			pass := <-verdict
+			if pass == nil {
+				return false
+			}
+			if open.Add(1) > 16 {
+				t.Error("the apiservers hold too many")
+			}
+			answered = pause.For(underWay, takes) && takes < hungAfter
+			open.Add(-1)
+			pass.End(answered)
+			return answered
+		}
+		for sender := range uint64(1000) {
+			all.Go(func() {
+				time.Sleep(time.Duration(sender) * 299 * time.Millisecond)
+				if sender%2 == 0 && post(sender+1, 20*time.Millisecond) {
+					served.Add(1)
+				}
+				for sender%2 == 1 && !post(sender+1, 10*time.Second) && pause.For(ctx, 10*time.Second) {
+				}
+			})
+		}
+		for pause.For(ctx, 100*time.Millisecond) {
+			if w.Stalled() {
+				w.StoreAnswers()
+			}
+		}
+		all.Wait()
+		if served.Load() != 500 {
+			t.Errorf("%d of the 500 other nodes' statuses were served", served.Load())
 		}
 	})
 }
