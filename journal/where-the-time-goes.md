@@ -6,4 +6,64 @@ One machine of 32 cores holds 3,000 nodes with their watches, a twentieth of the
 So it cannot say what gives way first when 60,000 nodes hold 3 million watches, write 150,000 Events a second and roll out a crashing image, nor whether the machines then compute, send or wait.
 
 3 million forwarded watches need about 16 apiservers of 32 GiB, and the nodes that hold them 20 such machines. With 12 gateways, 6 stores, the controller manager and the scheduler, that is 56 machines of 8 cores.
-A rehearsal on nine machines comes first.
+A rehearsal on nine machines came first.
+
+## Method
+
+Each machine of nodes played one part, with Kubernetes 1.34.3, TLS everywhere and direct writes:
+
+```sh
+keyspace-gateway drill nodes kit pN --parts 20 --probe-cpus 7 --nodes 3000 --pods 1 --mounts 20 --crashing 0.1 --longest-backoff 1s \
+  --readiness-changes 2 --quiet-events 5 --case events+rollout:120s --services 0 --only-nodes    # the first part: --services 1, and the operator's work
+```
+
+- **It has all the brief's nodes, watches and Events, and a twentieth of its pods.** No machine here has more than 32 GiB, and each apiserver holds every pod. So each node has one pod, which mounts 20 ConfigMaps and 20 Secrets. 4,000 such objects exist.
+  6,000 pods get the bad image. One Service has 540 endpoints, and they change about 0.4 times a second.
+- A script bound most of the first pods, since the scheduler places about 96 a second among 60,000 nodes. The scheduler alone placed those of the rollout and its undo.
+- The machines are virtual. Their traffic passes through a tunnel process of one thread, and a round trip takes 2 ms or more. Their hosts withheld up to 46% of single machines' time.
+- Each machine read `/proc/stat`, `/proc/pressure` and its processes' times every second. *Computing* is user time. *Sending* is the kernel's time, nearly all of it for packets, with the tunnel's. *Disk* is I/O wait. The servers' own metrics say what the waiting was for.
+- Each table is of **one run.**
+
+## First run: f6f1f2fb
+
+It failed. 1,757 nodes were marked as not ready, and the rollout was never undone. No answer was wrong, and no renewal failed.
+One part's report was lost, so the nodes' figures are of 57,000 nodes. Every server's routers were on the apiservers' machines, as the manual then had it.
+
+| Phase | The limit, and how it is counted | Half the parts | 90% | Last | Why the last were last |
+|---|---|--:|--:|--:|---|
+| Register, and open 540,000 watches | 27 s: the apiservers' 3,460 core-seconds, on 128 cores | 46 s | 66 s | 66 s | Not traced |
+| Start 60,000 pods, with 2.46 million watches | 38 s: 2 ms of an apiserver for each list and watch | 547 s | 569 s | 571 s | All waited for one controller manager, which made 70 to 160 pods a second through a busy apiserver |
+| Undo 6,000 pods | 62 s: the scheduler's 96 a second | Never | | Over 180 s | The controller manager's apiserver was minutes behind |
+
+| In the flood | The limit | Typical | Slowest 1% |
+|---|---|--:|--:|
+| A renewal | 9 ms: four round trips and a sync | 60 ms | **2,966 ms** |
+| An Event | The same, and two more round trips for its stripe's ordering | 88 ms | 1,565 ms |
+| Events a second | The 145,000 that were offered | 120,000 stored, 64,000 delivered | |
+| A healthy pod's status | 30 ms: a get and a patch, with 12 ms of an apiserver | 293 ms | 5,112 ms |
+| Status patches a second | About 5,000, on half the apiservers' cores | **238** | |
+
+| Share of the machines' time in the flood, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| 16 apiservers, with the routers | 56 | 23 | 0 | 4 | 16 | Each held 187,000 watches in 27 GB, at its memory's limit. 36% of its CPU collected garbage. Some task waited for a core 46% of the time |
+| 12 gateways | 16 | 27 | 0 | 8 | 49 | The routers. Each tunnel took 0.87 of its one core, for 61,000 packets a second outwards |
+| 6 stores | 15 | 24 | 6 | 8 | 47 | Timers, and the routers' answers to recalls. A log write took 1 ms, and an event stripe committed every 41 ms |
+| 20 machines of nodes | 39 | 30 | 0 | 7 | 24 | Answers. They sent 99% of renewals within 22 ms of their time |
+| Controller manager; scheduler | 7; 26 | 3; 2 | 0 | 2; 3 | 88; 69 | Their apiserver |
+
+**So one kind of machine was busy, and all the others waited for it.** The apiservers' memory was full of watches, so they paused to collect garbage. That reached everybody else in four ways:
+
+1. **Through the store's recalls.** Each get waited for every writing client, and some apiserver was always pausing. A pod's get took 316 ms and an Event's 760, beside commits of 5 to 15 ms.
+   On the lease shard the gateways' checks of `/readyz` made 70 reads of `health` a second, which took 600 ms each. Renewals took a mean of 60 ms at the gateways, beside a commit of 6.
+2. **Through the routers,** which shared the apiservers' cores. That much of "renewals need no apiserver" was not true.
+3. **Through the gateways' seats for statuses.** A patch took 294 ms, nearly all of it waiting for the store. The gates took that for overload, and shrank to 10 seats.
+4. **Through the controller manager's apiserver,** which had its share of the nodes' watches. Its cache of pods fell 60,000 revisions behind, and the parts' own watches of Leases were up to 312 s late. The controller began to mark nodes 44 s after the flood had ended.
+
+The rehearsal had shown one more thing. With 150,000 watches at one apiserver, 70% of the gateway's CPU went on looking through 1,500 full connections for one with room.
+
+**Wrong guess.** At 27,000 pods I took an apiserver's 15 GB of heap and stacks to grow in proportion, and expected it to be killed. It reached about 20 GB, and lived.
+
+## The next question
+
+Watches are now [served by the gateways](served-watches.md), a [get settles only its key](gets-by-key.md), gateways have [routers of their own](routers-beside-the-gateways.md), and the control plane has an apiserver to itself.
+With the apiservers relieved, what gives way next, on the same 56 machines? And does the cluster ride out the loss of an apiserver and of a gateway's machine?
