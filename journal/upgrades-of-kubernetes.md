@@ -16,6 +16,7 @@ Nothing warned beforehand. With the libraries of 1.38, our own comparison of `ev
 | **A flag that names the next release** | The operator's word covers one release, and ends with it. A compared release is a valid value too, so the flag need not go before the gateway is upgraded |
 
 An emulated release passes if both it and the program's own pass. Each is a part of what the apiserver does: the gates and served APIs follow the first, and the compiled code the second.
+`TestDirect` passed once with 1.34.3 emulating 1.33, beside a gateway that was built with Go 1.27. No other pair was tried.
 
 ## The probe as a node
 

@@ -96,10 +96,12 @@ func startGateway(t *testing.T, files, apiserver string) (address string) {
 	gateway.Dir = files
 	log := bufio.NewScanner(must(gateway.StderrPipe()))
 	must(0, gateway.Start())
+	stop := func() { _ = gateway.Process.Signal(syscall.SIGTERM) } // it may have ended
 	t.Cleanup(func() {
-		_ = gateway.Process.Signal(syscall.SIGTERM) // it may have ended
+		stop()
 		_ = gateway.Wait()
 	})
+	defer time.AfterFunc(time.Minute, stop).Stop()
 	serving, ready := regexp.MustCompile(`msg=serving address=(\S+)`), false
 	for (address == "" || !ready) && log.Scan() {
 		t.Log(log.Text())
@@ -109,8 +111,8 @@ func startGateway(t *testing.T, files, apiserver string) (address string) {
 			address = found[1]
 		}
 	}
-	if address == "" {
-		t.Fatal("the gateway has ended")
+	if address == "" || !ready {
+		t.Fatal("the gateway has not found the apiserver ready")
 	}
 	return address
 }
