@@ -5,6 +5,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,11 +33,7 @@ func TestRenewalsOutlastAnotherShard(t *testing.T) {
 	gateways := []gateway{d.gateway, d.plane.startGateway(d.plane.apiservers[0])}
 	var nodes []*reportingNode
 	for i := range 20 {
-		n := &reportingNode{name: fmt.Sprint("node-", i)}
-		config := &rest.Config{Host: gateways[i%2].url, QPS: -1, Timeout: 10 * time.Second, TLSClientConfig: d.plane.issue("system:node:"+n.name, "system:nodes")}
-		must(t, rest.LoadTLSFiles(config)) // or client-go would close its first connection, as if the files had changed
-		n.Clientset = kubernetes.NewForConfigOrDie(config)
-		n.lease, nodes = createNode(t, n.Clientset, n.name), append(nodes, n)
+		nodes = append(nodes, d.reportingNode(t, gateways[i%2], fmt.Sprint("node-", i)))
 	}
 	d.run(t, "create clusterrolebinding reader --clusterrole cluster-admin --user reader")
 	reader := kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.plane.issue("reader")})
@@ -69,6 +67,54 @@ func TestRenewalsOutlastAnotherShard(t *testing.T) {
 			}
 		})
 	}
+	t.Run("HungWebhook", func(t *testing.T) { d.hungWebhook(t, gateways[1]) })
+}
+
+// hungWebhook has a webhook hang for the statuses of more nodes than a gateway has places for. Those nodes try again and again.
+func (d *directTest) hungWebhook(t *testing.T, g gateway) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer silent.Close()
+	var pool, others []*reportingNode
+	for i := range 20 {
+		pool = append(pool, d.reportingNode(t, g, fmt.Sprint("pool-", i)))
+	}
+	for i := range 3 {
+		others = append(others, d.reportingNode(t, g, fmt.Sprint("other-", i)))
+	}
+	d.run(t, "create -f "+d.file("hung.yaml", `{apiVersion: admissionregistration.k8s.io/v1, kind: ValidatingWebhookConfiguration, metadata: {name: hung},
+webhooks: [{name: a.example.com, sideEffects: None, admissionReviewVersions: [v1], timeoutSeconds: 30, clientConfig: {url: 'https://`+silent.Addr().String()+`'},
+matchConditions: [{name: pool, expression: "object.metadata.name.startsWith('pool-')"}],
+rules: [{apiGroups: [''], apiVersions: [v1], resources: [nodes/status], operations: [UPDATE]}]}]}`))
+
+	var all sync.WaitGroup
+	defer all.Wait()
+	hanging, end := context.WithCancel(t.Context())
+	defer end()
+	for _, n := range pool {
+		all.Go(func() {
+			for pause.For(hanging, 100*time.Millisecond) {
+				_ = n.report(hanging)
+			}
+		})
+	}
+	call, err := silent.Accept()
+	must(t, err)
+	defer call.Close()
+	for _, n := range slices.Repeat(others, 3) { // at first each is new to the gateway
+		began := time.Now()
+		must(t, n.report(t.Context()))
+		t.Logf("the status of %s took %v", n.name, time.Since(began))
+		n.renews(t)
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+func (d *directTest) reportingNode(t *testing.T, g gateway, name string) *reportingNode {
+	config := &rest.Config{Host: g.url, QPS: -1, Timeout: 10 * time.Second, TLSClientConfig: d.plane.issue("system:node:"+name, "system:nodes")}
+	must(t, rest.LoadTLSFiles(config)) // or client-go would close its first connection, as if the files had changed
+	client := kubernetes.NewForConfigOrDie(config)
+	return &reportingNode{client, name, createNode(t, client, name)}
 }
 
 // A reportingNode makes the requests of many kubelets.
