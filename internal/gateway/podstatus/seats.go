@@ -52,6 +52,7 @@ type Seat struct {
 	verdict func(*Seat, bool)
 
 	state    seatState
+	waitsIn  *share    // while it is queued
 	since    time.Time // it has been in that state
 	deadline time.Time // while it waits, or between its GET and its PATCH
 	sent     time.Time // its latest request
@@ -95,8 +96,8 @@ func (s *seats) shareOf(f flow) *share {
 }
 
 // load is how full the seats are for a status, in the Pacer's seats.
-func (s *seats) load(seat *Seat) float64 {
-	return float64(s.seated+s.shareOf(seat.flow).seated+s.overdueIn[seat.pod.namespace]) / 2
+func (s *seats) load(seat *Seat, own *share) float64 {
+	return float64(s.seated+own.seated+s.overdueIn[seat.pod.namespace]) / 2
 }
 
 func (s *seats) foundNone(now time.Time) {
@@ -124,7 +125,7 @@ func (s *seats) takeSpare(now time.Time, seat *Seat, unserved time.Duration) {
 		return
 	}
 	part := max(float64(unserved)/float64(unserved+halfShareAfter), leastPart)
-	if s.load(seat) >= part*float64(s.pacer.Seats(now)) {
+	if s.load(seat, s.shareOf(seat.flow)) >= part*float64(s.pacer.Seats(now)) {
 		s.foundNone(now)
 		return
 	}
@@ -138,7 +139,7 @@ func (s *seats) request(now time.Time, seat *Seat) {
 		s.due = append(s.due, seat)
 		return
 	}
-	if own.waiting == 0 && s.load(seat) < float64(most) {
+	if own.waiting == 0 && s.load(seat, own) < float64(most) {
 		s.take(now, seat)
 		s.due = append(s.due, seat)
 		return
@@ -150,7 +151,7 @@ func (s *seats) request(now time.Time, seat *Seat) {
 		return
 	}
 	seat.state, seat.since, seat.deadline = queued, now, now.Add(s.patience(now, seat))
-	s.queue = append(s.queue, seat)
+	s.queue, seat.waitsIn = append(s.queue, seat), own
 	own.waiting++
 }
 
@@ -186,7 +187,7 @@ func (s *seats) fill(now time.Time) {
 		var next *Seat
 		least := float64(s.pacer.Seats(now))
 		for _, seat := range s.queue {
-			load := s.load(seat)
+			load := s.load(seat, seat.waitsIn)
 			if load < least {
 				next, least = seat, load
 			}
@@ -202,7 +203,7 @@ func (s *seats) fill(now time.Time) {
 }
 
 func (s *seats) endWait(now time.Time, seat *Seat) {
-	s.shareOf(seat.flow).waiting--
+	seat.waitsIn.waiting--
 	s.holds.add(now, seat.pod.node, now.Sub(seat.since).Seconds())
 }
 
