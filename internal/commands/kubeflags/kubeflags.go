@@ -90,6 +90,7 @@ func For(c *topology.Cluster, o Options) (flags, notes []string, err error) {
 		}
 		notes = append(notes, note)
 	}
+	notes = append(notes, adviceForStripes(c)...)
 	// The ports are right under this prefix alone, so it is given even if it is the default.
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix), uncachedLeases), notes, nil
 }

@@ -16,6 +16,7 @@ func TestFor(t *testing.T) {
 		want         string // with each port's name in place of its URLs
 		err          string
 		prefix       string
+		notes        int
 	}{
 		{
 			name: "default layout",
@@ -35,7 +36,7 @@ func TestFor(t *testing.T) {
 			want: "--etcd-servers=clusters --etcd-servers-overrides=/pods#pods",
 		},
 		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/]}]", want: "--etcd-servers=default"},
-		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods"},
+		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods", notes: 1},
 		{name: "part of a custom resource", shards: "[{name: eu, prefixes: [/registry/example.com/sales/eu/]}]", err: "only a part of /registry/example.com/sales/"},
 		{name: "part of a resource with no override", shards: "[{name: eu, prefixes: [/registry/cronjobs/eu/]}]", err: "only a part of /registry/cronjobs/"},
 		{name: "whole groups", shards: "[{name: eu, prefixes: [/registry/example.com/, /registry/services/]}]", want: "--etcd-servers=unified"},
@@ -63,7 +64,7 @@ func TestFor(t *testing.T) {
 			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry") + " " + uncachedLeases; err == nil && got != want {
 				t.Errorf("got  %s\nwant %s", got, want)
 			}
-			if len(notes) > 0 {
+			if len(notes) != c.notes {
 				t.Errorf("got notes %q", notes)
 			}
 		})
