@@ -17,6 +17,12 @@ func (c *core) sharesEdits() bool {
 	return c.farFeeds.Load() >= several && c.self.Shard.Class == topology.Normal
 }
 
+// commitsCanWait reports whether followers need not hear of a commit before the next message. A stripe's entry cannot
+// run before its directives follow, and an ordering group's followers answer no reads unless they push the frontier.
+func (c *core) commitsCanWait() bool {
+	return c.stripe != nil || c.proposer.Orders() && !c.Cluster.Latest().Crowded(c.self.Shard)
+}
+
 // pushSpacing returns the least time between pushes to one router of a striped shard. The replica then sends about 4,000 a second
 // to all of them. It is 0 for a few routers, since a sleep takes a millisecond at least.
 func (c *core) pushSpacing() time.Duration {

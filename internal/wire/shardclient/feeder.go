@@ -29,8 +29,6 @@ const (
 	floodHandicap = 24 << 20
 	// Once a bulk shard's feed brings floodRate, its flood shows in the machines' loads. Those then say more than who leads or relays.
 	floodRate = 2 << 20
-	// Each commit costs a packet for each feed. With more routers than this, they would delay the leader's answers.
-	mostLeaderFeeds = 8
 )
 
 // A rank orders replicas as sources of a feed. Load only breaks ties.
@@ -48,7 +46,7 @@ type offer struct {
 	from          *replica
 	leads, nearby bool // nearby is on the router's own machine
 	leadsFlood    bool // it leads a bulk shard
-	crowded       bool // it leads a critical shard that has many routers
+	crowded       bool // it leads a critical shard, or an ordering group, that has many routers
 	linkTaken     bool
 	sentPerSecond int64 // by its machine
 	awaitsFlood   bool  // its machine is meant to lead a bulk shard
@@ -95,10 +93,10 @@ func (c *Client) pickFeeder(r *routes, q Read) *replica {
 	case q.Bulk:
 		return c.feeder.idlest(offers, c.now())
 	case c.options.Shard.Class.Policy().FedByLeader || q.Op == shardapi.OpFrontier:
-		if routersOf(c.options.Cluster.Latest(), c.options.Shard) <= mostLeaderFeeds {
+		if !c.options.Cluster.Latest().Crowded(c.options.Shard) {
 			return r.fallback
 		}
-		spareLeader(offers)
+		spareLeader(offers, q.Op == shardapi.OpFrontier)
 	}
 	var received int64
 	c.mu.Lock()
@@ -126,20 +124,16 @@ func (c *Client) offers(r *routes) (offers []offer) {
 	return offers
 }
 
-func routersOf(c *topology.Cluster, s *topology.Shard) (n int) {
-	for _, r := range c.Routers {
-		if slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Shard != nil && p.Shard.Name == s.Name }) {
-			n++
-		}
-	}
-	return n
-}
-
-// spareLeader has feeds spread over the followers, while those keep up.
-func spareLeader(offers []offer) {
+// spareLeader has feeds spread over the followers, while those keep up. A feed that is
+// small costs the leader's cores and not its link, so it leaves even a leader that is nearby.
+func spareLeader(offers []offer, small bool) {
 	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
 	for i := range offers {
-		offers[i].crowded = offers[i].leads
+		o := &offers[i]
+		o.crowded = o.leads
+		if o.leads && small {
+			o.nearby = false
+		}
 	}
 }
 

@@ -25,7 +25,8 @@ func TestTheFeedersChoice(t *testing.T) {
 		"the idlest machine":                                     {func(o []offer) { o[0].sentPerSecond, o[1].sentPerSecond = 60e6, 30e6 }, 3},
 		"not a flood's leader, even before the flood":            {func(o []offer) { o[0].leadsFlood, o[1].sentPerSecond, o[2].sentPerSecond = true, 30e6, 60e6 }, 2},
 		"not a follower that relays, even before its load shows": {func(o []offer) { o[0].leadsFlood, o[1].linkTaken, o[2].sentPerSecond = true, true, 60e6 }, 3},
-		"not a crowded leader, however idle its link":            {func(o []offer) { o[1].sentPerSecond, o[2].sentPerSecond = 60e6, 30e6; spareLeader(o) }, 3},
+		"not a crowded leader, however idle its link":            {func(o []offer) { o[1].sentPerSecond, o[2].sentPerSecond = 60e6, 30e6; spareLeader(o, false) }, 3},
+		"not a crowded leader for a small feed, even nearby":     {func(o []offer) { o[0].nearby, o[1].sentPerSecond = true, 30e6; spareLeader(o, true) }, 3},
 		"its own machine, however busy":                          {func(o []offer) { o[2].nearby, o[2].leadsFlood, o[2].sentPerSecond = true, true, 100e6 }, 3},
 		"the leader if all are on its machine": {func(o []offer) {
 			for i := range o {
