@@ -2,10 +2,12 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"regexp"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,5 +105,26 @@ func TestASwapIsNotOvertakenByItsOwnGet(t *testing.T) {
 		}
 		get(t, elsewhere, defaultKey)
 		put(t, client, defaultKey, "")
+	}
+}
+
+// The ordering group waits for a silent router for 0.1 s the first time, and four times as long each time after.
+func TestListsOfStripesDoNotWaitForARouterThatKeepsStalling(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: plainAndStriped["striped"], Args: []string{"--no-restart"}})
+	routers := cluster.Status().Routers
+	endpoints := cluster.Endpoints("")
+	stalling, elsewhere := cluster.Dial(nil, endpoints[0]), cluster.Dial(nil, endpoints[1])
+	for _, stall := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 0} {
+		written := put(t, stalling, defaultKey, "")
+		must(t, syscall.Kill(routers[0].PID, syscall.SIGSTOP))
+		began := time.Now()
+		listed, err := elsewhere.Get(within(t), defaultKey, clientv3.WithPrefix())
+		took := time.Since(began)
+		time.Sleep(stall)
+		must(t, errors.Join(err, syscall.Kill(routers[0].PID, syscall.SIGCONT)))
+		if listed.Kvs[0].ModRevision != written || took > 1200*time.Millisecond {
+			t.Errorf("after a put at revision %d, a list took %v and gave %v", written, took, listed)
+		}
 	}
 }

@@ -19,6 +19,9 @@ func keysOf(q shardapi.ReadRequest) (keys [][]byte, ok bool) {
 	switch q.Op {
 	case shardapi.OpDirectives:
 		return nil, true
+	case shardapi.OpBar:
+		_, err := shardapi.ParsePermit(q.Body)
+		return [][]byte{nil}, err == nil // a key that no write can name
 	case shardapi.OpGets:
 		keys = make([][]byte, 0, q.Calls())
 		for r := codec.NewReader(q.Body); r.Len() > 0; {
@@ -36,11 +39,36 @@ func keysOf(q shardapi.ReadRequest) (keys [][]byte, ok bool) {
 	return keys, len(keys) > 0
 }
 
+// startUnlessLate begins a read of the frontier that may be answered shardapi.HoldersLate.
+func (r *reader) startUnlessLate(q question) {
+	finish := func(answer func()) {
+		go func() {
+			answer()
+			r.conn.Flush()
+		}()
+	}
+	done := func(ok bool) { finish(func() { r.start(q, ok) }) }
+	late := func(bar shardapi.Permit) {
+		finish(func() { r.reply(q, shardapi.Reply{Code: shardapi.HoldersLate, Body: bar.Append(nil)}) })
+	}
+	r.drive(func(n *consensus.Node) {
+		if r.role.healthy {
+			r.proposer.ReadUnlessLate(n, r.now(), done, late)
+		} else {
+			done(false)
+		}
+	})
+}
+
 // startByKey begins a read that need settle only its own keys, and that owns its body. It reports false if the read must settle all.
 func (r *reader) startByKey(q question) bool {
 	keys, ok := keysOf(q.ReadRequest)
 	if !ok || !r.settlesByKey() {
 		return false
+	}
+	var bar shardapi.Permit
+	if q.Op == shardapi.OpBar {
+		bar, _ = shardapi.ParsePermit(q.Body) // keysOf has checked it
 	}
 	if r.stripe != nil {
 		q.pull = r.stripe.byKey.Next()
@@ -66,7 +94,7 @@ func (r *reader) startByKey(q question) bool {
 			done(shardapi.ReadStamp{}, true)
 			return
 		}
-		r.proposer.ReadKeys(n, proposer.KeyRead{Keys: keys, Reign: r.ownReign(q), Done: done}, r.now())
+		r.proposer.ReadKeys(n, proposer.KeyRead{Keys: keys, Reign: r.ownReign(q), Bar: bar, Done: done}, r.now())
 	})
 	return true
 }

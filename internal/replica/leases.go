@@ -31,7 +31,7 @@ func concerning(q shardapi.ReadRequest, revokes []state.UnsettledRevoke) []state
 		case shardapi.OpLeaseFacts, shardapi.OpLeaseChores: // by which they are decided
 			return true
 		case shardapi.OpGets, shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpReadTxn,
-			shardapi.OpRevision, shardapi.OpChanges, shardapi.OpFrontier, shardapi.OpDirectives: // whose revisions settle it, whatever their keys
+			shardapi.OpRevision, shardapi.OpChanges, shardapi.OpFrontier, shardapi.OpBar, shardapi.OpDirectives: // whose revisions settle it, whatever their keys
 			return r.Keyless
 		case shardapi.OpLeaseTimeToLive:
 			id, _ := etcdwire.Int(q.Body, 1)

@@ -92,6 +92,8 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		case q.ByKey && r.startByKey(q):
 		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
 			r.start(q, true)
+		case q.ByKey && q.Op == shardapi.OpFrontier && r.settlesByKey():
+			r.startUnlessLate(q)
 		default:
 			q.Body = bytes.Clone(q.Body)
 			linearizable = append(linearizable, q)

@@ -14,6 +14,8 @@ type KeyRead struct {
 	Keys [][]byte
 	// Reign is set if the reader is asking the followers itself.
 	Reign shardapi.Reign
+	// Bar, unless it is zero, turns away the writes with earlier permits for the rest of the reign: see shardapi.HoldersLate.
+	Bar shardapi.Permit
 	// Done is called with true once the state shows the outcome of every client's write of those keys that has been received,
 	// or whose client has given up. Later writes of them need the stamp.
 	Done func(stamp shardapi.ReadStamp, ok bool)
@@ -42,7 +44,7 @@ func (p *Proposer) Reserved(key []byte) bool { return p.keyReads.reservations.co
 func (p *Proposer) ReadKeys(n *consensus.Node, r KeyRead, now time.Duration) {
 	k := &p.keyReads
 	switch {
-	case !p.serving:
+	case !p.serving || !r.Bar.IsZero() && !p.raiseBar(r.Bar):
 		r.Done(shardapi.ReadStamp{}, false)
 	case k.awaitsReservation(r):
 		k.waiting = append(k.waiting, waitingRead{r, now})

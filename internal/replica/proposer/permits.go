@@ -46,6 +46,7 @@ type permits struct {
 	reads   []heldRead // oldest first
 
 	waveAt, tickAt, tickedAt time.Duration
+	overdueTickAt            time.Duration
 	heldFor                  time.Duration // the last read that went on
 	silences                 silences
 	revision                 int64          // the highest in a Release
@@ -68,6 +69,7 @@ type heldRead struct {
 	after shardapi.Stamp
 	since time.Duration
 	done  func(ok bool)
+	late  func(shardapi.Permit) // see ReadUnlessLate; or nil
 }
 
 // holding is what permits knows of one router.
@@ -82,8 +84,12 @@ type holding struct {
 func (p *Proposer) Void(floor shardapi.Permit) { p.floor = floor }
 
 func (p *Proposer) dropVoid(received *Batch) {
-	void := func(w pendingWrite) bool { return w.permit.VoidAt(p.floor) }
-	if !p.floor.IsZero() && slices.ContainsFunc(received.writes, void) {
+	least := p.floor
+	if least.Before(p.barred) {
+		least = p.barred
+	}
+	void := func(w pendingWrite) bool { return w.permit.VoidAt(least) }
+	if !least.IsZero() && slices.ContainsFunc(received.writes, void) {
 		received.drop(void, shardapi.Reply{Code: shardapi.Overtaken})
 	}
 }
@@ -112,7 +118,7 @@ func (p *Proposer) raiseFloor(to shardapi.Stamp, now time.Duration) {
 
 // readAfterReleases is ReadAfterWrites for an ordering group. The followers and the holders are asked at the same time.
 // So are the routers that write without permits, since they have yet to hear that the shard has stripes.
-func (p *Proposer) readAfterReleases(n *consensus.Node, calls int, now time.Duration, done func(ok bool)) {
+func (p *Proposer) readAfterReleases(n *consensus.Node, calls int, now time.Duration, done func(ok bool), late func(shardapi.Permit)) {
 	missing, both := 2, true
 	half := func(ok bool) {
 		if missing, both = missing-1, both && ok; missing == 0 {
@@ -122,12 +128,13 @@ func (p *Proposer) readAfterReleases(n *consensus.Node, calls int, now time.Dura
 	switch {
 	case !p.passUnrecalled(now):
 		p.readAfterRecall(n, calls, now, half)
+		late = nil // no bar would shut their writes out
 	case p.encoding != nil: // whose writes can no longer run out of time
 		p.encoding.reads = append(p.encoding.reads, half)
 	default:
 		n.Read(half)
 	}
-	p.permits.reads = append(p.permits.reads, heldRead{p.recalls.issued, now, half})
+	p.permits.reads = append(p.permits.reads, heldRead{p.recalls.issued, now, half, late})
 	p.tickPermits(n, now)
 }
 
@@ -139,6 +146,7 @@ func (p *Proposer) Released(n *consensus.Node, from *Router, l shardapi.Release,
 	}
 	if l.Heard > from.answered {
 		from.answers.add(now - time.Duration(l.Heard))
+		from.lastAnswers.add(l.Heard, now)
 		from.answered = l.Heard
 	}
 	if k.revision = max(k.revision, l.Revision); l.Abandoned.Epoch == p.floor.Epoch && l.Abandoned.Term == p.term {
@@ -188,6 +196,7 @@ func (p *Proposer) tickPermits(n *consensus.Node, now time.Duration) {
 	for ; len(k.reads) > 0; k.reads = slices.Delete(k.reads, 0, 1) {
 		if p.awaitsHolder(k.reads[0], now) {
 			p.sendWave(now)
+			p.tellOfLateHolders(now)
 			return
 		}
 		k.heldFor = now - k.reads[0].since

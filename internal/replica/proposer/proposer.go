@@ -63,6 +63,7 @@ type Proposer struct {
 	opened       bool            // see Mirrors
 	permits      *permits        // nil unless it orders a striped shard
 	floor        shardapi.Permit // no write with an earlier permit enters the queue
+	barred       shardapi.Permit // likewise, but only during this reign
 
 	proposedAt  time.Duration
 	busyAt      time.Duration     // when a write last came, or leadership changed
@@ -98,6 +99,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	}
 	p.recalls.end()
 	p.keyReads.end()
+	p.barred = shardapi.Permit{}
 	p.readGatherer.restart(now)
 	p.term, p.serving, p.busyAt, p.loadedAt = term, serving, now, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
@@ -179,12 +181,14 @@ type Pressure struct {
 // Due begins a round of reads if that has gathered, and reports whether Take may be called.
 // If a batch or a round is only waiting to gather more, wait says for how long.
 func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
-	if len(p.recalls.next)+len(p.keyReads.gathered)+len(p.keyReads.waiting) > 0 {
+	if len(p.recalls.next)+len(p.recalls.inRound)+len(p.keyReads.gathered)+len(p.keyReads.waiting) > 0 {
 		p.Tick(n, now)
 	}
 	due, wait = p.entryDue(n, state, now)
-	if reads := p.gatheringReads(now); !due && reads > 0 && (wait == 0 || reads < wait) {
-		wait = reads
+	for _, reads := range [...]time.Duration{p.gatheringReads(now), p.recalls.awaitingRouters(now)} {
+		if !due && reads > 0 && (wait == 0 || reads < wait) {
+			wait = reads
+		}
 	}
 	return due, wait
 }

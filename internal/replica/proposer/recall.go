@@ -38,6 +38,9 @@ type recalled struct {
 	awaitedUntil       time.Duration  // 0 unless the round waits for it
 	answered, released shardapi.Stamp // the latest
 
+	missed      shardapi.Stamp // the latest that it did not answer in time
+	lastAnswers lastAnswers
+
 	answers delays
 	resends int // the bytes of its overtaken writes that have yet to come again
 	turn    turn
@@ -51,7 +54,7 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, calls int, now time.Durati
 		return
 	}
 	if p.permits != nil {
-		p.readAfterReleases(n, calls, now, done)
+		p.readAfterReleases(n, calls, now, done, nil)
 		return
 	}
 	p.readAfterRecall(n, calls, now, done)
@@ -83,6 +86,7 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	r := &from.recalled
 	if h.Stamp > r.answered {
 		r.answers.add(now - time.Duration(h.Stamp))
+		r.lastAnswers.add(h.Stamp, now)
 	}
 	if h.More && p.serving {
 		p.recalls.enlist(from, now)
@@ -92,7 +96,7 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	}
 	if h.Stamp == p.recalls.recalled && r.awaitedUntil != 0 {
 		if r.awaitedUntil = 0; h.For > 0 {
-			r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.slack(from), now
+			r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.briskSlack(from), now
 		}
 	}
 	p.Tick(n, now)
@@ -105,7 +109,7 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 	}
 	p.tickKeyReads(n, now)
 	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; p.beginRound(now) {
-		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
+		k.dropLate(now)
 		for ; len(k.earlier) > 0 && !k.awaits(func(r *Router) bool { return r.released < k.earlier[0].stamp }); k.earlier = slices.Delete(k.earlier, 0, 1) {
 			p.pass(n, k.earlier[0])
 		}
@@ -156,7 +160,10 @@ func (p *Proposer) beginRound(now time.Duration) {
 	k.recalled = k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {
-		r.awaitedUntil = max(r.awaitedUntil, now+p.slack(r))
+		if r.absent(now) {
+			continue
+		}
+		r.awaitedUntil = max(r.awaitedUntil, now+p.briskSlack(r))
 		r.Conn.Queue(shardapi.FrameRecall, k.recalled.Append)
 		r.Conn.Flush()
 	}
@@ -198,6 +205,16 @@ func (p *Proposer) dropIdle(now time.Duration) {
 			quiet = shardapi.LongestHold // their clients must be heard from first
 		}
 		return r.awaitedUntil == 0 && now-r.wroteAt > quiet+p.slack(r)
+	})
+}
+
+func (k *recalls) dropLate(now time.Duration) {
+	k.drop(func(r *Router) bool {
+		late := r.awaitedUntil != 0 && now >= r.awaitedUntil
+		if late {
+			r.missed = k.recalled
+		}
+		return late
 	})
 }
 

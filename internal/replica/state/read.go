@@ -188,6 +188,11 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.measureRange(body)
 	case shardapi.OpLookUp:
 		return x.lookUp(body)
+	case shardapi.OpBar:
+		if x.store.ofStripe {
+			return shardapi.OK
+		}
+		return x.appendFrontier()
 	case shardapi.OpRevision, shardapi.OpKeepUp:
 		return shardapi.OK
 	case shardapi.OpMoveState:

@@ -66,7 +66,7 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage
 		return mergedPage{Reply: malformed}
 	}
 	if q.Linearizable {
-		f, reply := c.readFrontier(ctx, q)
+		f, reply := c.readSettledFrontier(ctx)
 		if q.MinRevision = f.Revision; reply.Code != shardapi.OK {
 			return mergedPage{Reply: reply}
 		} else if request.From > f.Revision && request.Wait == 0 {

@@ -14,10 +14,6 @@ import (
 // followFor is how long a replica pushes the frontier, or its changes, for one request. The next request may go to a better replica.
 const followFor = 250 * time.Millisecond
 
-func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi.Frontier, shardapi.Reply) {
-	return c.parseFrontier(c.order.Read(ctx, shardclient.Read{Op: shardapi.OpFrontier, Linearizable: q.Linearizable, MinRevision: q.MinRevision}))
-}
-
 // parseFrontier turns the reply into a failure unless it has a frontier of the Client's own stripes.
 func (c *Client) parseFrontier(reply shardapi.Reply) (shardapi.Frontier, shardapi.Reply) {
 	f, err := shardapi.ParseFrontier(reply.Body)

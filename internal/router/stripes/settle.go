@@ -42,7 +42,7 @@ func (c *Client) askToSettle() settlement {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
 	before, began := c.calm.latest.Load(), time.Now()
-	f, reply := c.readFrontier(ctx, shardclient.Read{Linearizable: true})
+	f, reply := c.readSettledFrontier(ctx)
 	if c.settledIn.Store(int64(time.Since(began))); reply.Code == shardapi.OK {
 		c.calm.compare(before, &f)
 	} else if reply.Code != shardapi.Restriped {

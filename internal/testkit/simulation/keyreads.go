@@ -21,6 +21,7 @@ func (p *process) settlesByKey() bool { return p.store.Stats().Version >= cluste
 type keyRead struct {
 	keys    [][]byte
 	reign   shardapi.Reign
+	bar     shardapi.Permit                    // see shardapi.HoldersLate; or zero
 	stamped func(*process, shardapi.ReadStamp) // or nil
 }
 
@@ -63,7 +64,7 @@ func (p *process) readKeys(r request) {
 			}
 		})
 	}
-	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Done: func(stamp shardapi.ReadStamp, ok bool) {
+	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Bar: r.byKey.bar, Done: func(stamp shardapi.ReadStamp, ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			if !ok {
 				r.answer(shardapi.Reply{Code: shardapi.Resend})

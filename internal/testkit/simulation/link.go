@@ -15,8 +15,9 @@ type stream struct {
 
 	queued, flushed []frame
 	moving          bool
-	closed          bool // its sender adds nothing more. What it had sent may still arrive
-	hungUp          bool // its sender has seen the far end close
+	stalledUntil    time.Duration // as by a lost packet
+	closed          bool          // its sender adds nothing more. What it had sent may still arrive
+	hungUp          bool          // its sender has seen the far end close
 }
 
 type frame struct {
@@ -45,7 +46,7 @@ func (s *stream) move() {
 	s.moving, s.flushed = true, nil
 	var send func()
 	send = func() {
-		if n.cuts[s.route] != nil || s.chance(n.loss) {
+		if n.cuts[s.route] != nil || s.now < s.stalledUntil || s.chance(n.loss) {
 			s.after(s.between(10*time.Millisecond, 200*time.Millisecond), send)
 			return
 		}

@@ -77,4 +77,5 @@ without "the wait until a stripe has logged the floor" internal/replica/state/or
 without "the stamp on a write to a stripe" internal/wire/session/writer.go 's/ || w\.marksKeys//'
 without "the ordering group's mark for a get" internal/replica/proposer/keyreads.go 's/k\.marks\.markAll(stamp\.Stamp)//'
 without "the wait for a reservation of ranges" internal/replica/proposer/reservations.go 's/if shardapi\.RangesHold(.* {/if i < 0 {/'
+without "the bar to a late holder's writes" internal/replica/proposer/latereads.go 's/p\.barred = bar//'
 exit $missed

@@ -21,7 +21,8 @@ const beaconEvery = 250 * time.Millisecond
 type request struct {
 	shardapi.Command
 	reply func(shardapi.Reply)
-	byKey *keyRead // nil for a read that settles all
+	byKey *keyRead              // nil for a read that settles all
+	late  func(shardapi.Permit) // if it is set, a read of the frontier may be answered with this instead
 }
 
 func (r request) answer(reply shardapi.Reply) {
@@ -134,7 +135,7 @@ func (p *process) serve(r request) {
 		p.readKeys(r)
 		return
 	}
-	p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), func(ok bool) {
+	done := func(ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			switch {
 			case !ok:
@@ -145,7 +146,12 @@ func (p *process) serve(r request) {
 				r.answer(p.store.Read(r.Op, r.Body, nil))
 			}
 		})
-	})
+	}
+	if r.late != nil && p.settlesByKey() {
+		p.proposer.ReadUnlessLate(p.node, p.monotonic(), done, func(bar shardapi.Permit) { p.later(p.upTo(time.Millisecond), func() { r.late(bar) }) })
+	} else {
+		p.proposer.ReadAfterWrites(p.node, 1, p.monotonic(), done)
+	}
 }
 
 // planProposal takes a batch and its stamp now, and proposes them a moment later.

@@ -27,7 +27,7 @@ func TestSeeds(t *testing.T) {
 func TestStriped(t *testing.T) {
 	runSeeds(t, RunStriped, "write acknowledged", "write in doubt", "read answered", "lease expired", "range deleted", "snapshot received", "wiped disk", "old copy of a disk",
 		"write canceled", "write settled as absent", "router frozen", "entries skipped", "lease wanted again", "read by the frontier", "incomplete stripe ordered", "stripe recovered", "ordering group recovered", "ordering leader replaced",
-		"read by key", "write overtaken by key", "range delete canceled")
+		"read by key", "write overtaken by key", "range delete canceled", "late holders barred")
 }
 
 // runSeeds fails unless some run has seen each of the wanted occurrences.

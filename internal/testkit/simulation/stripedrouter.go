@@ -41,6 +41,17 @@ func (r *stripedRouter) freeze() {
 	r.order.note("router frozen")
 }
 
+// stall holds back all that the router sends, so that it is a late holder of permits.
+func (r *stripedRouter) stall(length time.Duration) {
+	for _, c := range r.clients {
+		for _, connection := range c.router.connections {
+			if connection != nil {
+				connection.up.stalledUntil = c.now + length
+			}
+		}
+	}
+}
+
 func (r *stripedRouter) work() {
 	w := r.order
 	key := fmt.Sprint("key-", w.rand.IntN(2*sharedKeys))
@@ -49,6 +60,9 @@ func (r *stripedRouter) work() {
 		r.put(key, 0)
 	case n == 15 && w.chance(0.5):
 		r.deleteAndGiveUp(key)
+	case n == 16 && !w.calm && w.chance(0.3):
+		r.stall(w.between(100*time.Millisecond, 300*time.Millisecond))
+		r.putAndGiveUp(key)
 	case n < 21:
 		r.putAndGiveUp(key)
 	case n < 25:
@@ -145,7 +159,7 @@ func (s *stripedShard) get(key string, done func(shardapi.Reply)) {
 			done(reply)
 		}
 	}}
-	s.order.askAll(request{Command: shardapi.Command{Op: shardapi.OpFrontier}, reply: func(reply shardapi.Reply) {
+	s.readSettledFrontier(func(reply shardapi.Reply) {
 		if reply.Code != shardapi.OK {
 			return
 		}
@@ -171,5 +185,29 @@ func (s *stripedShard) get(key string, done func(shardapi.Reply)) {
 				}
 			})
 		})
-	}})
+	})
+}
+
+// readSettledFrontier plays the protocol at shardapi.HoldersLate.
+func (s *stripedShard) readSettledFrontier(done func(shardapi.Reply)) {
+	frontier := request{Command: shardapi.Command{Op: shardapi.OpFrontier}, reply: done}
+	brisk := frontier
+	brisk.late = func(bar shardapi.Permit) {
+		s.order.askAll(frontier)
+		command, barring, missing := shardapi.Command{Op: shardapi.OpBar}, &keyRead{keys: [][]byte{nil}, bar: bar}, len(s.stripes)
+		for _, stripe := range s.stripes {
+			barred := false
+			stripe.askAll(request{Command: command, byKey: barring, reply: func(reply shardapi.Reply) {
+				if barred || reply.Code != shardapi.OK {
+					return
+				}
+				barred, missing = true, missing-1
+				if missing == 0 {
+					s.order.note("late holders barred")
+					s.order.askAll(request{Command: command, byKey: barring, reply: done})
+				}
+			}})
+		}
+	}
+	s.order.askAll(brisk)
 }

@@ -20,15 +20,16 @@ type Line interface {
 
 // A Sighting is a client's answer to a probe. The zero Sighting is that of a client that has answered none.
 type Sighting struct {
-	Asked     time.Time     // when the probe left. The client had surely not given up by then
-	At        time.Time     // nor by then, to within its usual round trip
-	RoundTrip time.Duration // of the whole probe, which for some clients is two pings in a row
-	GivenUp   uint64        // how many Counted calls had been canceled when the answer came
+	Asked      time.Time     // when the probe left. The client had surely not given up by then
+	At         time.Time     // nor by then, to within its usual round trip
+	RoundTrip  time.Duration // of the whole probe, which for some clients is two pings in a row
+	TripBefore time.Duration // the RoundTrip of the probe before, or 0
+	GivenUp    uint64        // how many Counted calls had been canceled when the answer came
 }
 
 // Next returns the Sighting that follows s. An answer can wait in a socket too, so it is allowed only twice the time that the one before took.
 func (s Sighting) Next(asked time.Time, took time.Duration) Sighting {
-	return Sighting{Asked: asked, At: asked.Add(min(took, 2*s.RoundTrip)), RoundTrip: took}
+	return Sighting{Asked: asked, At: asked.Add(min(took, 2*s.RoundTrip)), RoundTrip: took, TripBefore: s.RoundTrip}
 }
 
 // A Tie says whose a write is. It stays valid after its call has been answered.

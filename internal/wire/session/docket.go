@@ -13,6 +13,8 @@ const (
 	leaveAfter = time.Second
 	// While it holds reads it says so this often, and while it lacks a permit it asks as often.
 	tellEvery = 25 * time.Millisecond
+	// It says so at once if it may hold them for longer than this. The leader would otherwise take it to be late.
+	longHold = 4 * leastBriskPatience
 )
 
 // A Docket is a router's side of the protocol at shardapi.Permit. The Writers to all groups of one striped shard share it,
@@ -93,6 +95,9 @@ func (d *Docket) Permitted(conn Conn, permit shardapi.Permit) {
 	}
 	d.pending, d.account.Heard = append(d.pending, p), permit.Stamp
 	d.release(now)
+	if d.told != d.account.Heard && p.releaseBy-now > longHold {
+		d.tell(now)
+	}
 }
 
 // lacksAnswer reports whether a client has writes, and has answered no probe that left since a time.
@@ -209,6 +214,11 @@ func (d *Docket) overtaken(write *Write) {
 	if write.progress.entry.permit == d.permit.Permit {
 		d.permit = heardPermit{}
 	}
+}
+
+// turnedAway takes the news that no attempt of a write has run or will, so that reads need not wait for its client.
+func (d *Docket) turnedAway(write *Write) {
+	d.change(func(*openWrites) { write.progress.entry.attempt = attempt{} })
 }
 
 // change makes a change to the open writes.

@@ -12,6 +12,9 @@ import (
 // For a client that takes longer they are held only once a write of its has missed a chance, so they run freely for one of its round trips in two.
 const leastPatience, usualPatience, mostPatience = 50 * time.Millisecond, 500 * time.Millisecond, shardapi.LongestHold
 
+// Until a write of a client's has missed a chance, reads are not held for an answer that is far later than its answers usually are, as when it pauses.
+const leastBriskPatience, briskTrips = 2 * time.Millisecond, 4
+
 // A mark is a leader's stamp, and when it was heard. A write may carry that stamp if its client has answered a probe that left since.
 type mark struct {
 	stamp   shardapi.Stamp
@@ -68,12 +71,16 @@ func (w *Writer) covers(asked time.Time, m mark) bool {
 }
 
 func (c *client) patience() time.Duration {
-	trip, most := c.line.Seen().RoundTrip, usualPatience
+	seen := c.line.Seen()
+	trip, most := seen.RoundTrip, usualPatience
 	if c.missed > 0 {
 		most = mostPatience
 	}
 	if trip > most {
 		return 0
+	}
+	if c.missed == 0 && seen.TripBefore > 0 {
+		most = min(most, leastBriskPatience+briskTrips*min(trip, seen.TripBefore))
 	}
 	return min(leastPatience+2*trip, most)
 }

@@ -121,3 +121,35 @@ func TestAWriteThatIsSubmittedAgainHasOnlyTheRestOfItsTime(t *testing.T) {
 		t.Errorf("it may wait for %v, not for a second", write.progress.answerBy-s.now)
 	}
 }
+
+func TestANearClientThatPausesHoldsReadsOnlyBriefly(t *testing.T) {
+	s := newRecallScene(time.Millisecond)
+	s.seen.TripBefore = time.Millisecond
+	s.submit()
+	s.w.Recalled(s, 1, s.now)
+	if s.pass(2 * time.Millisecond); s.released() {
+		t.Fatal("the read was not held for two of its round trips")
+	}
+	if s.pass(5 * time.Millisecond); !s.released() {
+		t.Error("the read is still held after seven")
+	}
+}
+
+func TestAWriteThatAStripeHasTurnedAwayHoldsNoReadsForItsSilentClient(t *testing.T) {
+	s := newRecallScene(0)
+	d := NewDocket(func() time.Time { return time.Time{}.Add(s.now) })
+	s.w.options.Docket, s.w.options.Permitted = d, func() {}
+	d.follow(Leader{Conn: s, Term: 1})
+	s.submit()
+	d.Permitted(s, shardapi.Permit{Term: 1, Stamp: 1})
+	s.pass(time.Millisecond)
+	s.clientAnswers()
+	s.pass(time.Millisecond)
+	byAGet := shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: 7, ByKey: true}.Append(nil)}
+	s.w.Answered(s, shardapi.WriteAnswer{Seq: s.last().Command.Seq, Term: 1, Reply: byAGet}, s.now)
+
+	d.Permitted(s, shardapi.Permit{Term: 1, Stamp: 2})
+	if s.pass(4 * leastPatience); d.account.Released != 2 {
+		t.Errorf("the read is still held: %+v", d.account)
+	}
+}

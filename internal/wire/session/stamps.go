@@ -90,4 +90,7 @@ func (w *Writer) overtaken(write *Write, body []byte, now time.Duration) {
 	default:
 		w.adopt(m)
 	}
+	if w.options.Docket != nil && !write.progress.inDoubt {
+		w.options.Docket.turnedAway(write)
+	}
 }

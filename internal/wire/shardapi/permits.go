@@ -24,6 +24,23 @@ import (
 // with a permit below the floor, and routers send those writes again if their callers still wait. So while nothing fails and
 // nobody gives up, a read takes no commit, and waits for no write.
 
+// A holder that has lost a packet would still make every read wait, and a floor is too dear to raise at once. So a router asks
+// for its frontier with a FrameKeyRead. If that waits only for holders that are overdue, it is answered HoldersLate, with a permit
+// that is later than the read. The router then settles the writes under earlier permits by itself:
+//
+//  1. It sends each stripe's leader an OpBar with that permit. The leader bars those writes from its queue,
+//     and answers as it would a get: once all that it had taken have run.
+//  2. It then sends the ordering group's leader one, which does the same if it issued the permit.
+//
+// A bar skips no entry, and the punctual holders have later permits already, so only the late ones send anything again.
+// It lasts for one reign, since a router probes its clients anew for the next leader. The router waits for the holders meanwhile, in case a stripe is slower.
+
+// OpBar is a FrameKeyRead with a Permit. A stripe replies as to OpRevision, and the ordering group as to OpFrontier.
+const OpBar Op = 107
+
+// HoldersLate is decided between replica and router only. Reply.Body is a Permit.
+const HoldersLate Code = 97
+
 // The kinds of link frame, on a write connection to an ordering group, that carry a Permit to a router and a Release back.
 const (
 	FramePermit  = 40
