@@ -29,6 +29,10 @@ Open watches get a half, unread events and waiting lists a sixteenth each, and l
 A list used to take its 512 KiB window while it still waited at a gate, so 4,000 waiting lists filled a gateway of 3 GiB. It now takes that when it is sent.
 I first meant to do so for every request. But then those that wait can fill the room which the seated ones need, and nothing finishes. That is why waiting lists and answers have separate parts, and why other requests still take all at once.
 
+A node's GET or request for a token took 260 KiB from its arrival, nearly all for an answer that had not begun. 400 of them at a slow apiserver filled a gateway of 64 MiB, and Events got 429.
+Such a call now takes about 5 KiB, and its answer's window only while the gateway holds some of that, as a watch does. With no room for that, its stream is reset. A 429 would be untrue of a write that was applied.
+A smaller window would have needed connections of its own, and a Secret of 1 MiB would have paid round trips.
+
 ## Sending nodes away
 
 A kubelet keeps its connection while it works. After a graceful restart, one gateway had no connection and the other 2,050.
@@ -68,5 +72,4 @@ A watch that ends within a second, with no event, also makes an informer list. T
 
 ## Left
 
-A node's GET or request for a token still takes 260 KiB. By reading, one or two for each node at slow apiservers can fill a gateway that was sized by its watches, and direct Events then get 429. Leases keep their eighth.
 Gateways also even out at once when other clients' connections come unevenly, which ends some nodes' watches for little gain.

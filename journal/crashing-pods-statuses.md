@@ -1,5 +1,7 @@
 # Healthy pods' statuses pass those of crashing pods
 
+[Turns by workload](statuses-by-workload.md) have replaced this design, and closed both faults that are left below.
+
 ## The problem
 
 With 2,000 pods crashing on 1,000 nodes, healthy pods' statuses were 1.4 to 3.4 s late. A kubelet sends all its statuses on one goroutine, each as a GET and a PATCH.

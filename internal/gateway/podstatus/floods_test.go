@@ -132,3 +132,22 @@ func TestOneTenantsHungWebhookLeavesOthersTheirTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestPodsThatAreReadyBetweenCrashesDelayNoOthers(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		m := newModel(seed, modelNodes, modelCores)
+		m.noProbes = true
+		m.live()
+		var pods []*modelPod
+		for i := range badPods {
+			pods = append(pods, m.nodes[i%modelNodes].add("shop", "bad", healthy))
+			pods[i].crashEvery(crashPeriod)
+		}
+		m.run(time.Minute)
+		ready := slices.DeleteFunc(pods, func(p *modelPod) bool { return p.stored != healthy && p.stored != restartedReady })
+		t.Logf("p99 of readiness %v and of starts %v. %d of the crashing pods are stored as ready", m.p99("apps"), m.p99("quiet"), len(ready))
+		if max(m.p99("apps"), m.p99("quiet")) > time.Second || len(ready) > badPods/3 {
+			t.Error("that is too slow, or more than really are ready")
+		}
+	})
+}

@@ -15,12 +15,13 @@ type model struct {
 	agenda agenda
 	steps  int
 
-	turns   *Turns
-	forward bool            // the gateway judges nothing
-	cores   []time.Duration // when each of the apiservers' is free
-	worked  time.Duration
-	hung    string // a namespace whose webhook hangs
-	nodes   []*modelNode
+	turns    *Turns
+	forward  bool            // the gateway judges nothing
+	cores    []time.Duration // when each of the apiservers' is free
+	worked   time.Duration
+	noProbes bool   // so crashing pods are ready whenever they run
+	hung     string // a namespace whose webhook hangs
+	nodes    []*modelNode
 
 	delays  map[string][]time.Duration // by namespace, from each change until it or a later one is stored
 	refused map[string]int
@@ -262,6 +263,9 @@ func (p *modelPod) crashEvery(period time.Duration) {
 	next := map[state]state{crashed: backingOff, backingOff: restarted}[p.current]
 	if next == pending {
 		next = crashed
+	}
+	if next == restarted && p.node.noProbes {
+		next = restartedReady
 	}
 	p.later(period/6+p.node.upTo(period/3), func() {
 		p.enter(next)
