@@ -178,8 +178,9 @@ func failOverAfterAMissedMove(t *testing.T, w *world) {
 }
 
 // The usual faults seldom put a change of members in a gap. Here they begin as a follower returns that has missed some.
+// Under one run in ten fills a gap by a snapshot, so the usual number of seeds would now and then see none.
 func TestLeapsOverChangesAmongAllFaults(t *testing.T) {
-	runSeeds(t, func(seed uint64, trace io.Writer) (Result, error) {
+	runSoManySeeds(t, 3**seeds, func(seed uint64, trace io.Writer) (Result, error) {
 		w := newWorld(seed, trace)
 		return play(seed, []*world{w}, func() {
 			size := pick(w, 3, 5)

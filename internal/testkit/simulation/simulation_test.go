@@ -32,6 +32,10 @@ func TestStriped(t *testing.T) {
 
 // runSeeds fails unless some run has seen each of the wanted occurrences.
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), wanted ...string) {
+	runSoManySeeds(t, *seeds, run, wanted...)
+}
+
+func runSoManySeeds(t *testing.T, count uint64, run func(uint64, io.Writer) (Result, error), wanted ...string) {
 	if *replay {
 		if _, err := run(*firstSeed, t.Output()); err != nil {
 			t.Fatal(err)
@@ -46,7 +50,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), wanted 
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= *seeds && failures.Load() < *mostFailures; n = taken.Add(1) {
+			for n := taken.Add(1); n <= count && failures.Load() < *mostFailures; n = taken.Add(1) {
 				seed := *firstSeed + n - 1
 				result, err := run(seed, nil)
 				if err != nil {
