@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -66,6 +67,42 @@ func TestWritesOnTheirOwnSchedulesShareEntries(t *testing.T) {
 	}
 }
 
+// At 600 a second, most writes find no other under way unless batches wait.
+func TestWritesThatSeldomOverlapShareEntries(t *testing.T) {
+	for seed := range uint64(8) {
+		p, random, writes := New(topology.Critical.Policy()), rand.New(rand.NewPCG(seed, 0)), 0
+		p.gatherer.leisure = p.policy.GatherLeisure
+		entries, wait := entriesOf(p, func(time.Duration, int) int {
+			if random.Float64() >= 0.006 {
+				return 0
+			}
+			writes++
+			return 1
+		})
+		if t.Logf("%d writes made %d entries", writes, entries); 3*entries > 2*writes || wait > p.gatherFor() {
+			t.Errorf("with seed %d that is too many, or the wait of %v is too long", seed, wait)
+		}
+	}
+}
+
+func TestACallerThatIsLeftAloneSoonStopsWaiting(t *testing.T) {
+	const callers, othersLeaveAt = 8, 900 * time.Millisecond
+	afterwards := 0
+	entriesFor(func(now time.Duration, answered int) int {
+		switch {
+		case now == 0:
+			return callers
+		case now < othersLeaveAt:
+			return answered
+		}
+		afterwards += min(answered, 1)
+		return min(answered, 1)
+	})
+	if unhindered := int((time.Second - othersLeaveAt) / (400 * time.Microsecond)); afterwards < unhindered*3/4 {
+		t.Errorf("it made %d writes, and could have made %d", afterwards, unhindered)
+	}
+}
+
 func TestAStripeGathersLongerWhileWritesKeepComing(t *testing.T) {
 	play := func(every time.Duration, each int) (entries int, longestWait time.Duration) {
 		p := New(topology.Bulk.Policy())
@@ -105,13 +142,14 @@ func TestAllStripesTogetherMakeNoMoreEntriesForBeingMany(t *testing.T) {
 }
 
 func TestSlowCommitsTakeTheLeisureAway(t *testing.T) {
-	const most = time.Millisecond
+	class := topology.Critical.Policy()
+	most := class.GatherLeisure
 	var g gatherer
 	commit := func(rounds int, fortieth time.Duration) time.Duration {
 		for range rounds {
-			g.noteCommit(fortieth, most)
+			g.noteCommit(fortieth, class)
 			for range 39 {
-				g.noteCommit(time.Millisecond, most)
+				g.noteCommit(time.Millisecond, class)
 			}
 		}
 		return g.leisure

@@ -6,9 +6,9 @@ import "time"
 // a round therefore gathers as a batch does: until as many calls are here as were under way at once during the last, within
 // the same limits. And a batch waits a little for the round that is coming. A busy shard then has one round for each entry.
 type readGatherer struct {
-	gatherer
-	next, open int           // the calls whose round has not begun, and all that are unanswered
-	roundAt    time.Duration // when the last began
+	calls, readers crowd         // reads and writes, and reads alone
+	next, open     int           // the calls whose round has not begun, and all that are unanswered
+	roundAt        time.Duration // when the last began
 }
 
 // countReads counts so many calls as under way, until the function that it returns calls done.
@@ -24,17 +24,19 @@ func (p *Proposer) countReads(calls int, done func(ok bool)) func(ok bool) {
 
 // restart begins the next round's wait.
 func (g *readGatherer) restart(now time.Duration) {
-	g.tookBatch()
+	g.calls.restart()
+	g.readers.restart()
 	g.next, g.roundAt = 0, now
 }
 
 // gatheringReads returns how long the reads that are next should wait for more. A lone reader never does.
 func (p *Proposer) gatheringReads(now time.Duration) time.Duration {
 	g, queued := &p.readGatherer, writesIn(p.queue)
-	if g.next == 0 || g.open == 1 || queued+writesIn(p.proposed) == 0 || queued+g.next >= min(g.expected, 2*p.policy.GatherWrites) {
+	lone := g.open == 1 && g.readers.reached(1, 2)
+	if g.next == 0 || lone || queued+writesIn(p.proposed) == 0 || g.calls.reached(queued+g.next, 2*p.policy.GatherWrites) {
 		return 0
 	}
-	return max(g.roundAt+p.policy.GatherFor-now, 0)
+	return max(g.roundAt+p.gatherFor()-now, 0)
 }
 
 // awaitingRound returns how long a batch that no read waits for should wait for those that are coming.
@@ -42,5 +44,5 @@ func (p *Proposer) awaitingRound(now time.Duration) time.Duration {
 	if k := &p.recalls; len(k.next)+len(k.inRound)+len(p.keyReads.gathered) == 0 || !p.policy.Floods {
 		return 0
 	}
-	return max(p.proposedAt+p.policy.GatherFor*3/2-now, 0)
+	return max(p.proposedAt+p.gatherFor()*3/2-now, 0)
 }

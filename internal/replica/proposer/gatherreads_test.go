@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,6 +13,15 @@ import (
 
 // playCalls plays a second of writes and reads, on their own schedules, against a bulk shard whose router and commits take no time.
 func playCalls(t *testing.T, readEvery time.Duration, callsEach int) (entries int, longestRead time.Duration) {
+	return playReads(t, func(now time.Duration) int {
+		if now%readEvery == 0 {
+			return callsEach
+		}
+		return 0
+	})
+}
+
+func playReads(t *testing.T, callsAt func(now time.Duration) int) (entries int, longestRead time.Duration) {
 	const step = 100 * time.Microsecond
 	s := newRecallScene(t)
 	s.p.policy, s.p.proposed, s.p.unapplied = topology.Bulk.Policy(), nil, 0
@@ -20,8 +30,9 @@ func playCalls(t *testing.T, readEvery time.Duration, callsEach int) (entries in
 		received := new(Batch)
 		received.Add(&s.router.Router, &shardapi.WriteRequest{Term: s.node.Term(), AppendBy: time.Hour, Tied: true, Stamp: s.router.recall})
 		s.p.Enqueue(&s.router.Router, received, s.now)
-		if began := s.now; s.now%readEvery == 0 {
-			s.p.ReadAfterWrites(s.node, callsEach, s.now, func(bool) { longestRead = max(longestRead, s.now-began) })
+		began, calls := s.now, callsAt(s.now)
+		if calls > 0 {
+			s.p.ReadAfterWrites(s.node, calls, s.now, func(bool) { longestRead = max(longestRead, s.now-began) })
 		}
 		if s.work(); proposed != nil {
 			s.p.Committed([]*raftpb.Entry{{Index: &proposed.index, Term: &proposed.term}}, s.now)
@@ -39,10 +50,27 @@ func playCalls(t *testing.T, readEvery time.Duration, callsEach int) (entries in
 }
 
 func TestManyReadsAddNoEntries(t *testing.T) {
-	gatherFor := topology.Bulk.Policy().GatherFor
+	gatherFor := topology.Bulk.Policy().GatherFor + topology.Bulk.Policy().GatherLeisure
 	alone, _ := playCalls(t, time.Hour, 0)
 	if entries, wait := playCalls(t, 300*time.Microsecond, 3); entries > alone+alone/10 || wait == 0 || wait > gatherFor+time.Millisecond {
 		t.Errorf("there were %d entries, and %d without reads. A read took up to %v", entries, alone, wait)
+	}
+}
+
+// The first read after each round finds no other open. It is no lone reader, and must not end the batch.
+func TestSingleReadsOnTheirOwnSchedulesAddNoEntries(t *testing.T) {
+	alone, _ := playCalls(t, time.Hour, 0)
+	random := rand.New(rand.NewPCG(1, 1))
+	entries, _ := playReads(t, func(time.Duration) (calls int) { // 2,000 a second
+		for range 4 {
+			if random.IntN(20) == 0 {
+				calls++
+			}
+		}
+		return calls
+	})
+	if entries > alone+alone/5 {
+		t.Errorf("there were %d entries, and %d without reads", entries, alone)
 	}
 }
 

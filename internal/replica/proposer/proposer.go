@@ -276,7 +276,7 @@ func (p *Proposer) Committed(entries []*raftpb.Entry, now time.Duration) []*Batc
 			batches[i] = p.proposed[0]
 			batches[i].committedAt = now
 			if p.recalls.commits.add(now - batches[i].proposedAt); p.stripes == 1 && p.permits == nil { // a striped write waits for two commits
-				p.gatherer.noteCommit(now-batches[i].proposedAt, p.policy.GatherLeisure)
+				p.gatherer.noteCommit(now-batches[i].proposedAt, p.policy)
 			}
 			p.proposed = slices.Delete(p.proposed, 0, 1)
 		}
