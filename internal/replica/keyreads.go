@@ -73,15 +73,7 @@ func (r *reader) startByKey(q question) bool {
 	if r.stripe != nil {
 		q.pull = r.stripe.byKey.Next()
 	}
-	done := func(stamp shardapi.ReadStamp, ok bool) {
-		go func() {
-			if stamp.Stamp != 0 {
-				r.conn.Queue(shardapi.FrameReadStamp, stamp.Append)
-			}
-			r.start(q, ok)
-			r.conn.Flush()
-		}()
-	}
+	done := func(stamp shardapi.ReadStamp, ok bool) { r.startSoon(settledRead{q, stamp, ok}) }
 	r.drive(func(n *consensus.Node) {
 		if !r.role.healthy {
 			done(shardapi.ReadStamp{}, false)

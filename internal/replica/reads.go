@@ -41,6 +41,7 @@ type reader struct {
 	bulk    bool
 	feeds   bool
 	open    openReads
+	settled settledReads
 	omitter held.Omitter
 
 	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
@@ -137,12 +138,9 @@ func (r *reader) startAfterWrites(group []question) {
 		calls += q.Calls()
 	}
 	r.readAfterWrites(calls, func(ok bool) {
-		go func() {
-			for _, q := range group {
-				r.start(q, ok)
-			}
-			r.conn.Flush()
-		}()
+		for _, q := range group {
+			r.startSoon(settledRead{question: q, allowed: ok})
+		}
 	})
 }
 
