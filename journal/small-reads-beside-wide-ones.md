@@ -1,0 +1,31 @@
+# Small reads beside wide ones
+
+**Problem.** CoreDNS 1.8.4 served 3,300 records from the store. While 400 callers asked for a wildcard, each of which reads all the records, a lookup of one name took 1 to 2 s.
+It reads a prefix for every name, so to the router both are lists, of one flow and on one connection.
+
+A lookup waited in two lines:
+
+1. **For a page's turn.** A flow has 16 pages under way, and its other lists wait in order of arrival.
+2. **For the connection's window.** While that is closed, a small reply joins the ring of large ones, and waits for 16 KB of each: 6.4 MB for 400.
+
+| Option | Verdict |
+|---|---|
+| Guess from the request | A prefix says nothing of how many keys it has |
+| Try every list as a small read first | Each wide page would pay one more linearizable read, even on an idle router. Not built |
+| **Do so only for a list that would wait** | Built. The shard prices the range from its count and 32 samples, and declines it above 64 KiB. The tries have turns of their own, so a storm of lists takes none from gets |
+| Put a reply of one frame at the front of the ring | A stream of small replies would starve the large ones |
+| **A second ring for such replies, with half the bytes** | Built |
+
+These are medians of one run each. The store, CoreDNS and the callers shared five cores of a machine whose host withheld up to half its time.
+
+| | One name, ms | The wildcard, ms | Wildcards answered |
+|---|--:|--:|--:|
+| Before | 1,529 | 2,207 | 2,648 |
+| The second ring alone | 1,897 | 2,511 | 2,406 |
+| Both | 279 | 3,122 | 1,955 |
+| etcd 3.7.4 | 47 | 4,936 | 845 |
+
+**A wrong guess.** Our first test had clientv3 of today as the caller, and passed before any fix, at 157 ms against 3.3 s. There the client was the slower end, so no list waited at the router.
+The ring alone gained nothing with CoreDNS, since the first line hid it. `TestSmallReplyWaitsForNoRoundOfManyLargeOnes` shows it by bytes.
+
+A replica of the last release does not decline, and answers the try with a page. The router drops that and reads the list in turn, so during an upgrade a crowd of lists reads its first pages twice.
