@@ -24,7 +24,7 @@ func (f *framed) prepareToServe(relay *upstream.Relay) {
 	}
 }
 
-// A question receives the answer to a caller's own list, or watch with initial events, which the gateway has narrowed to no objects.
+// A question receives the answer to a caller's own list, or watch that begins with every object, which the gateway has narrowed to no objects.
 // The caller gets a refusal as it is. If the apiserver accepts, the caller gets the objects from a snapshot.
 type question struct {
 	request  *framed

@@ -168,12 +168,14 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 	send := func(kind, object string) { fmt.Fprintf(w, "{\"type\":%q,\"object\":%s}\n", kind, object) }
 	w.(http.Flusher).Flush()
 	after, _ := strconv.Atoi(query.Get("resourceVersion"))
-	if query.Has("sendInitialEvents") {
+	if after == 0 {
 		var objects []string
 		objects, after = s.list(selects)
 		for _, object := range objects {
 			send("ADDED", object)
 		}
+	}
+	if query.Has("sendInitialEvents") {
 		send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d","annotations":{"k8s.io/initial-events-end":"true"}}}`, after))
 	}
 	restarted := locked(s, func() chan struct{} { oldest = max(oldest, s.oldest); return s.restarted })

@@ -100,7 +100,8 @@ func (f *Feed) serve(c Caller, after uint64, head []h2.Field, snapshot *Snapshot
 		return false
 	}
 	if snapshot != nil {
-		a.snapshot, a.rest, a.restAtTick = snapshot, snapshot.body, len(snapshot.body)
+		a.snapshot, a.rest = snapshot, snapshot.bodyFor(c.Read)
+		a.restAtTick = len(a.rest)
 		a.stream.Begin(http.StatusOK, head, false)
 	}
 	if a.watch {

@@ -42,11 +42,12 @@ var (
 
 // A follower fills a feed's log. It runs on one goroutine.
 type follower struct {
-	feed     *Feed
-	expired  []*upstream.Server // that cannot go on from the log's version
-	restarts int                // of the log, since a round last went well
-	began    time.Time          // the log
-	reported bool               // that the feed is broken
+	feed      *Feed
+	expired   []*upstream.Server // that cannot go on from expiredAt
+	expiredAt uint64
+	restarts  int       // of the log, since a round last went well
+	began     time.Time // the log
+	reported  bool      // that the feed is broken
 }
 
 func (w *follower) run(ctx context.Context) {
@@ -120,8 +121,11 @@ func healthiest(set *upstream.Set) []*upstream.Server {
 // round follows one upstream watch to its end, and begins a new log first if there is none that an apiserver can continue.
 func (w *follower) round(ctx context.Context, length time.Duration) error {
 	servers := healthiest(w.feed.server.APIServers)
-	able := slices.DeleteFunc(slices.Clone(servers), func(s *upstream.Server) bool { return slices.Contains(w.expired, s) })
 	from, hasLog := w.feed.version()
+	if from != w.expiredAt {
+		w.expired = nil
+	}
+	able := slices.DeleteFunc(slices.Clone(servers), func(s *upstream.Server) bool { return slices.Contains(w.expired, s) })
 	switch {
 	case hasLog && w.silent():
 		return errSilent
@@ -141,7 +145,7 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 	}
 	err := w.watch(ctx, server, servers, from, length)
 	if errors.Is(err, errExpired) {
-		w.expired = append(w.expired, server)
+		w.expired, w.expiredAt = append(w.expired, server), from
 	}
 	return err
 }
@@ -173,7 +177,9 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 	defer helpers.Wait()
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
-	defer time.AfterFunc(length+askTimeout, func() { end(context.DeadlineExceeded) }).Stop()
+	began := time.Now()
+	deadline := time.AfterFunc(briefRound+askTimeout, func() { end(context.DeadlineExceeded) })
+	defer deadline.Stop()
 	var opened atomic.Bool
 	helpers.Go(func() { end(w.supervise(ctx, server, servers, &opened)) })
 	helpers.Go(func() {
@@ -183,8 +189,11 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 			end(errWentBack)
 		}
 	})
-	began := time.Now()
-	err := f.readWatch(ctx, server, watchQuery(from, length), func() { opened.Store(true) }, func(event watchstream.Event, frame []byte) error {
+	headCame := func() {
+		opened.Store(true)
+		deadline.Reset(length + askTimeout)
+	}
+	err := f.readWatch(ctx, server, watchQuery(from, length), headCame, func(event watchstream.Event, frame []byte) error {
 		if f.isOpen() {
 			markNow(&f.currentAt)
 		}

@@ -93,7 +93,9 @@ type Read struct {
 func (r Read) ByName() bool { return r.selection.byName }
 
 // NeedsSnapshot reports whether the answer begins with all objects of a shared resource.
-func (r Read) NeedsSnapshot() bool { return !r.ByName() && (!r.Watch || r.InitialEvents) }
+func (r Read) NeedsSnapshot() bool {
+	return !r.ByName() && (!r.Watch || r.InitialEvents || r.Version == 0)
+}
 
 func objectKey(namespace, name string) string { return namespace + "/" + name }
 

@@ -28,7 +28,8 @@ func TestOnlyKnownShapesAreServed(t *testing.T) {
 	)
 	proxied := url.QueryEscape(notHeadless + "," + notOtherProxies)
 	for uri, want := range map[string]string{
-		"/api/v1/services": "snapshot",
+		"/api/v1/services?watch=true": "snapshot",
+		"/api/v1/services":            "snapshot",
 		"/api/v1/services?fieldSelector=spec.clusterIP%21%3DNone&limit=500&resourceVersion=0":            "snapshot",
 		"/api/v1/services?resourceVersion=7&resourceVersionMatch=NotOlderThan":                           "snapshot",
 		"/api/v1/services?watch=1&allowWatchBookmarks=true" + initial:                                    "snapshot",

@@ -49,10 +49,19 @@ type Snapshot struct {
 	body            []byte
 	contentEncoding string
 	version         uint64 // of initial events
+	bookmarkAt      int    // in those
 	edition         int64  // the feed's, from before the read
 	room            *room.Room
 	claim           room.Claim
 	users           atomic.Int64
+}
+
+// bodyFor leaves out the bookmark after the objects, for a watch that begins with them only since it names no version.
+func (s *Snapshot) bodyFor(read Read) []byte {
+	if read.Watch && !read.InitialEvents {
+		return s.body[:s.bookmarkAt]
+	}
+	return s.body
 }
 
 func (s *Snapshot) release() {
@@ -226,6 +235,7 @@ func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server *upstr
 			return errTooLarge
 		case event.EndsInitialEvents():
 			s.version, _ = VersionOf(event.ResourceVersion) // no log can be joined at 0
+			s.bookmarkAt = len(s.body) - len(frame)
 			return errWhole
 		}
 		return nil
