@@ -21,7 +21,7 @@ keyspace-gateway drill nodes kit pN --parts 20 --probe-cpus 7 --nodes 3000 --pod
   6,000 pods get the bad image. One Service has 540 endpoints, and they change about 0.4 times a second.
 - A script bound most of the first pods, since the scheduler places about 96 a second among 60,000 nodes. The scheduler alone placed those of the rollout and its undo.
 - The machines are virtual. Their traffic passes through a tunnel process of one thread, and a round trip takes 2 ms or more. Their hosts withheld up to 46% of single machines' time.
-- Each machine read `/proc/stat`, `/proc/pressure` and its processes' times every second. *Computing* is user time. *Sending* is the kernel's time, nearly all of it for packets, with the tunnel's. *Disk* is I/O wait. The servers' own metrics say what the waiting was for.
+- Each machine read `/proc/stat`, `/proc/pressure` and its processes' times every second. *Computing* is user time. *Sending* is the kernel's time, which has the packets' and most of the tunnel's, and page faults too. *Disk* is I/O wait. The servers' own metrics say what the waiting was for.
 - Each table is of **one run.**
 
 ## First run: f6f1f2fb
@@ -37,7 +37,7 @@ One part's report was lost, so the nodes' figures are of 57,000 nodes. Every ser
 
 | In the flood | The limit | Typical | Slowest 1% |
 |---|---|--:|--:|
-| A renewal | 9 ms: four round trips and a sync | 60 ms | **2,966 ms** |
+| A renewal | 9 ms: four round trips and a sync | 53 to 81 ms | **2,966 ms** |
 | An Event | The same, and two more round trips for its stripe's ordering | 88 ms | 1,565 ms |
 | Events a second | The 145,000 that were offered | 120,000 stored, 64,000 delivered | |
 | A healthy pod's status | 30 ms: a get and a patch, with 12 ms of an apiserver | 293 ms | 5,112 ms |
@@ -54,14 +54,14 @@ One part's report was lost, so the nodes' figures are of 57,000 nodes. Every ser
 **So one kind of machine was busy, and all the others waited for it.** The apiservers' memory was full of watches, so they paused to collect garbage. That reached everybody else in four ways:
 
 1. **Through the store's recalls.** Each get waited for every writing client, and some apiserver was always pausing. A pod's get took 316 ms and an Event's 760, beside commits of 5 to 15 ms.
-   On the lease shard the gateways' checks of `/readyz` made 70 reads of `health` a second, which took 600 ms each. Renewals took a mean of 60 ms at the gateways, beside a commit of 6.
+   On the lease shard, the apiservers' 70 gets a second took 600 ms each, and their health checks as long, so recalls never ceased. Renewals took a mean of 60 ms at the gateways, beside a commit of 6.
 2. **Through the routers,** which shared the apiservers' cores. That much of "renewals need no apiserver" was not true.
 3. **Through the gateways' seats for statuses.** A patch took 294 ms, nearly all of it waiting for the store. The gates took that for overload, and shrank to 10 seats.
-4. **Through the controller manager's apiserver,** which had its share of the nodes' watches. Its cache of pods fell 60,000 revisions behind, and the parts' own watches of Leases were up to 312 s late. The controller began to mark nodes 44 s after the flood had ended.
+4. **Through the controller manager's apiserver,** which had its share of the nodes' watches. One of its caches fell 60,000 revisions behind, and the parts' own watches of Leases were up to 312 s late. The controller was marking nodes within 44 s of the flood's end.
 
 The rehearsal had shown one more thing. With 150,000 watches at one apiserver, 70% of the gateway's CPU went on looking through 1,500 full connections for one with room.
 
-**Wrong guess.** At 27,000 pods I took an apiserver's 15 GB of heap and stacks to grow in proportion, and expected it to be killed. It reached about 20 GB, and lived.
+**Wrong guess.** At 27,000 pods I took an apiserver's 15 GB of heap and stacks to grow in proportion, and expected it to be killed. At 48,000 it had 17 GB, and it lived.
 
 ## The next question
 
