@@ -10,7 +10,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
@@ -51,12 +50,11 @@ func TestKubeletsInParts(t *testing.T) {
 	eventually(t, patience, "direct writes", func() bool { return strings.Contains(page(g.metricsURL), `direct{write="patch events"} 1`) })
 	start(command(program, "drill run copy controllers"))
 
-	at := time.Now().Add(15 * time.Second).Format(time.RFC3339)
 	var parts sync.WaitGroup
 	var stored [2]int64
 	for i, part := range []string{"a", "b"} {
 		parts.Go(func() {
-			report := drillKubelets(t, "nodes", filepath.Join(dir, "copy"), part, "--start-at", at)
+			report := drillKubelets(t, "nodes", filepath.Join(dir, "copy"), part, "--parts", "2")
 			stored[i] = report.Seconds.Flow(record.Events).Stored
 			text, _ := json.Marshal(report) // it came from JSON
 			if err := os.WriteFile(filepath.Join(dir, part), text, 0o600); err != nil {

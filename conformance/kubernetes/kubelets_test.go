@@ -94,6 +94,9 @@ func checkedReport(t *testing.T, args ...string) (report kubelets.Report) {
 	if err := json.Unmarshal(out, &report); err != nil || report.Passed != (failure == nil) {
 		t.Errorf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
 	}
+	if report.Early.Repeated != 0 {
+		t.Errorf("%d registrations failed at first", report.Early.Repeated)
+	}
 	counts := report.Seconds.Counts()
 	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded} {
 		if counts[bad] != 0 {

@@ -13,6 +13,7 @@ import (
 // step on a renewal's way to the controller manager, and so shows which one is to blame if nodes were marked.
 type Early struct {
 	Marked       int64         `json:"marked"`
+	Repeated     int64         `json:"registrations_repeated"`
 	Registration time.Duration `json:"registration_ns"`
 	Renewal      time.Duration `json:"renewal_ns"`
 	// These count from when a renewal was due until a watch brought it.
@@ -22,16 +23,17 @@ type Early struct {
 
 func earlyIn(r record.Record) Early {
 	return Early{
-		r.Counts()[record.DeadNodes], r.Flow(fleet.Registrations).Write.Percentile(100), r.Flow(record.Leases).Write.Percentile(100),
+		r.Counts()[record.DeadNodes], r.Counts()[fleet.RepeatedRegistrations],
+		r.Flow(fleet.Registrations).Write.Percentile(100), r.Flow(record.Leases).Write.Percentile(100),
 		r.Flow(fleet.StoredLeases).Delivery.Percentile(100), r.Flow(record.Leases).Delivery.Percentile(100),
 	}
 }
 
 func (e Early) with(o Early) Early {
-	return Early{e.Marked + o.Marked, max(e.Registration, o.Registration), max(e.Renewal, o.Renewal), max(e.AtStore, o.AtStore), max(e.AtAPIServer, o.AtAPIServer)}
+	return Early{e.Marked + o.Marked, e.Repeated + o.Repeated, max(e.Registration, o.Registration), max(e.Renewal, o.Renewal), max(e.AtStore, o.AtStore), max(e.AtAPIServer, o.AtAPIServer)}
 }
 
 func (e Early) String() string {
-	return fmt.Sprintf("Before the start, %d nodes were marked. The slowest registration took %s, and the slowest renewal %s.\nWatches of Leases were then up to %s late at the store, and %s at an apiserver.",
-		e.Marked, report.Time(e.Registration), report.Time(e.Renewal), report.Time(e.AtStore), report.Time(e.AtAPIServer))
+	return fmt.Sprintf("Before the start, %d nodes were marked, and %d registrations were tried again. The slowest registration took %s, and the slowest renewal %s.\nWatches of Leases were then up to %s late at the store, and %s at an apiserver.",
+		e.Marked, e.Repeated, report.Time(e.Registration), report.Time(e.Renewal), report.Time(e.AtStore), report.Time(e.AtAPIServer))
 }

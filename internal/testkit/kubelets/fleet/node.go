@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 
 	corev1 "k8s.io/api/core/v1"
-	"k8s.io/apimachinery/pkg/api/resource"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	coordinationclient "k8s.io/client-go/kubernetes/typed/coordination/v1"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
 	eventsclient "k8s.io/client-go/kubernetes/typed/events/v1"
@@ -75,30 +73,6 @@ func (n *node) connect(c *Crew, identity Identity) error {
 		return err
 	}
 	n.proxy, err = proxy.core(proxyRate)
-	return err
-}
-
-func (n *node) register(ctx context.Context) error {
-	now := metav1.Now()
-	// Each pod asks for a tenth of a core and 128 MiB, and a node has room for twice its share and ten more.
-	room := int64(2*n.load.Pods.PerNode + 10)
-	capacity := corev1.ResourceList{
-		corev1.ResourcePods:   *resource.NewQuantity(room, resource.DecimalSI),
-		corev1.ResourceCPU:    *resource.NewMilliQuantity(100*room, resource.DecimalSI),
-		corev1.ResourceMemory: *resource.NewQuantity(128<<20*room, resource.BinarySI),
-	}
-	stored, err := n.core.Nodes().Create(ctx, &corev1.Node{
-		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{corev1.LabelHostname: n.name, PartLabel: n.load.Part}},
-		Status: corev1.NodeStatus{Capacity: capacity, Conditions: []corev1.NodeCondition{
-			{Type: corev1.NodeReady, Status: corev1.ConditionTrue, Reason: "KubeletReady", LastHeartbeatTime: now, LastTransitionTime: now},
-		}},
-	}, metav1.CreateOptions{})
-	if err != nil {
-		return err
-	}
-	err = n.heartbeat.create(ctx, stored)
-	outcome, why := Judge(err)
-	n.notes.finish(Registrations, now.Time, outcome, why)
 	return err
 }
 
