@@ -123,7 +123,8 @@ var mayImport = map[string]string{
 	"listgate":     "",
 	"watchlog":     "",
 	"served":       "room upstream watchlog watchstream",
-	"gateway":      "served listgate podstatus balance direct front gate room upstream",
+	"usage":        "",
+	"gateway":      "usage served listgate podstatus balance direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

@@ -138,7 +138,7 @@ func TestOtherCallsWaitInTurn(t *testing.T) {
 			time.Sleep(time.Duration(gets.Load()) * time.Millisecond)
 		}
 	})
-	bob, node := r.client(issue(r.ca, time.Hour, "bob")), r.node()
+	node := r.node()
 	var all sync.WaitGroup
 	var over atomic.Bool
 	defer all.Wait()
@@ -153,7 +153,9 @@ func TestOtherCallsWaitInTurn(t *testing.T) {
 			})
 		}
 	}
-	keepCalling(bob, 200, "GET", otherPath)
+	for user := range 20 { // since one user may have only a few gets under way
+		keepCalling(r.client(issue(r.ca, time.Hour, fmt.Sprint("user-", user))), 10, "GET", otherPath)
+	}
 	keepCalling(node, 5, "PUT", leasePath)
 	eventually(t, "gets to wait", func() bool { return r.handler.others.Stats().Waiting > 0 })
 	r.node().call("PUT", leasePath, "a").want(t, 200)

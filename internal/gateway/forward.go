@@ -50,7 +50,7 @@ func keepUnchanged(r *httputil.ProxyRequest) {
 // RoundTrip is for the ReverseProxy.
 func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 	sent := time.Now()
-	response, from, err := r.apiservers.Send(out, r.Kind, r.caller)
+	response, from, err := r.apiservers.Send(out, r.Kind, r.caller, r.preferredServer())
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 	}
 	if r.read != nil && response.StatusCode != http.StatusSwitchingProtocols {
 		r.read.Began(response.StatusCode, response.Header.Get("Content-Encoding"))
-		response.Body = meteredBody{response.Body, r.read}
+		response.Body = meteredBody{response.Body, r.read, r.tally()}
 	} else {
 		r.read.End(false) // a WebSocket is not followed
 	}

@@ -66,7 +66,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		peer.Renews(f.began)
 	}
 	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
-		h.metrics.count(f.Kind, shed)
+		f.countRefusal(shed)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter(), Hold: h.brake.Hold()}
 	}
 	holds := framedBytes + headBytes(head.URI, head.Fields) + 2*head.Length
@@ -78,7 +78,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		f.claimed.Bytes, f.unread = holds, &unreadBytes{room: h.room, claim: f.answerClaim(room.Request)}
 	}
 	if !h.room.Take(f.claimed) {
-		h.metrics.count(f.Kind, noRoom)
+		f.countRefusal(noRoom)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter()}
 	}
 	f.way, f.head.Fields = f, slices.Clone(head.Fields)
@@ -141,7 +141,7 @@ func (f *framed) Released() {
 func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a.Body) }
 
 func (f *framed) forward() {
-	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f}
+	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f, Server: f.preferredServer()}
 	f.prepareToServe(relay)
 	if f.unread != nil {
 		relay.Hold = f.unread.hold

@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/usage"
 )
 
 // A handled request has a goroutine and an http.Request. It is any that is not framed.
@@ -22,6 +23,10 @@ type handled struct {
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
+	if in.URL.Path == usage.Path {
+		h.serveOperator(w, in)
+		return
+	}
 	r := &handled{in: in, verdict: make(chan *apicall.Answer, 1)}
 	r.sort(h, front.PeerOf(in.Context()), in.Method, in.URL.Path, in.URL.RawQuery, in.Header.Get("Authorization"))
 	r.way, r.ctx = r, in.Context()
@@ -32,7 +37,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	}
 	claim := r.fullClaim(fields)
 	if !h.room.Take(claim) { // before any answer with a body, which waits for the caller to take it
-		r.metrics.count(r.Kind, noRoom)
+		r.countRefusal(noRoom)
 		apicall.Shed().Serve(w)
 		return
 	}

@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/gateway/usage"
 )
 
 const (
@@ -57,6 +58,9 @@ type handler struct {
 	watches                    *watches
 	served                     *served.Server
 	apiservers                 *upstream.Set
+	usage                      *usage.Ledger
+	caps                       usage.Caps
+	log                        *slog.Logger
 	proxyLog                   *log.Logger
 	metrics                    *metrics
 	leaving                    atomic.Bool
@@ -69,6 +73,7 @@ func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
+		usage: usage.NewLedger(), log: log,
 		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(time.Now()), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }

@@ -69,7 +69,7 @@ func (b *balancer) round(ctx context.Context) {
 	} else {
 		b.gateways = 1 + len(others)
 	}
-	b.handler.shareLists(b.gateways)
+	b.handler.lists.Share(b.apiservers.CountReady(), b.gateways, b.roster.Rank())
 	b.reportRoster(err)
 	b.reportFullness(balance.HaveRoom(own, others))
 	if joined {

@@ -29,12 +29,14 @@ type request struct {
 	caller              identity.Caller
 	method, path, query string
 	accept              string
+	user                string // as the operator sees it, once that is needed
 	began               time.Time
 
 	way      way
 	ctx      context.Context // ends when the caller leaves
 	write    direct.Request
 	asksOnly bool            // an apiserver is to judge it, and the gateway to send its objects
+	underCap bool            // no cap of the operator's holds it back
 	writable bool            // directly, as far as its head tells
 	body     []byte          // once it is held
 	turn     *gate.Turn      // while it has a seat
@@ -117,6 +119,14 @@ func (r *request) tenant() string {
 
 // proceed serves a request that has its room, and whose body is held.
 func (r *request) proceed() {
+	if r.overCap() {
+		r.refuse(shed, apicall.Shed())
+		return
+	}
+	if r.getNeedsTurn() {
+		r.proceedByCost()
+		return
+	}
 	if r.ofPodStatus() {
 		r.judgeStatus()
 	} else {
@@ -174,6 +184,7 @@ func (r *request) written(outcome direct.Outcome, answer apicall.Answer) {
 	switch outcome {
 	case direct.Answered:
 		r.metrics.served(r.Kind, answered, time.Since(r.began))
+		r.tally().Passed(0)
 		r.callers.Answered(r.caller, answer.Status, r.renews())
 		r.way.reply(answer)
 	case direct.Shed:
@@ -187,7 +198,7 @@ func (r *request) written(outcome direct.Outcome, answer apicall.Answer) {
 }
 
 func (r *request) refuse(why outcome, answer apicall.Answer) {
-	r.metrics.count(r.Kind, why)
+	r.countRefusal(why)
 	r.way.reply(answer)
 }
 
@@ -201,6 +212,7 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 		result = failed
 	}
 	r.metrics.served(r.Kind, result, time.Since(r.began))
+	r.tally().Passed(took)
 	r.callers.Answered(r.caller, status, r.renews())
 	r.turn.Leave(served)
 	r.podTurns.Answered(time.Now(), r.podSeat, served)
@@ -234,11 +246,11 @@ func (r *request) unanswered(err error, reads bool) apicall.Answer {
 	r.podTurns.Answered(time.Now(), r.podSeat, false)
 	r.pass.End(false)
 	if errors.Is(err, errStoreRefused) {
-		r.metrics.count(r.Kind, shed)
+		r.countRefusal(shed)
 		return apicall.Shed()
 	}
 	if errors.Is(err, errNoRoom) {
-		r.metrics.count(r.Kind, noRoom)
+		r.countRefusal(noRoom)
 		return apicall.Shed()
 	}
 	sent := !errors.Is(err, upstream.ErrUnsent)

@@ -150,11 +150,11 @@ type apiserver struct {
 	unready, lacksStore, ignoresProxies atomic.Bool
 	lacksKMS                            atomic.Bool
 	frozen                              sync.RWMutex
-	roster                              mockRoster
+	roster                              *mockRoster
 }
 
 func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
-	a := &apiserver{}
+	a := &apiserver{roster: new(mockRoster)}
 	a.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
 		case r.Header.Get("Authorization") == "Bearer bad":

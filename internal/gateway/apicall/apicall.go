@@ -36,6 +36,8 @@ type Call struct {
 	OfNodes   bool   // it is for Nodes, or for one's status
 	OfPods    bool   // likewise
 	Name      string // of its object, or empty
+	// Streams says that it is for a subresource such as a pod's log, or for a proxy, whose answers can last.
+	Streams bool
 }
 
 // Of sorts a request. It agrees with kube-apiserver's RequestInfo, and allocates nothing for a Lease or an Event.
@@ -43,6 +45,7 @@ func Of(method, path, query string) Call {
 	t := parse(path)
 	ofCore := t.group == "" && t.verb != "proxy" && (t.subresource == "" || t.subresource == "status")
 	call := Call{Namespace: t.namespace, Resource: t.resource, OfNodes: ofCore && t.resource == "nodes", OfPods: ofCore && t.resource == "pods", Name: t.name}
+	call.Streams = t.verb == "proxy" || t.subresource != "" && t.subresource != "status" && t.subresource != "scale"
 	reads := method == http.MethodGet
 	writes := method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
 	switch {

@@ -49,7 +49,8 @@ func TestRequestsAreSortedAsTheAPIServerSortsThem(t *testing.T) {
 			}, "")}
 			info, err := theirs.NewRequestInfo(&http.Request{Method: method, URL: u})
 			ofCore := info.APIGroup == "" && (info.Subresource == "" || info.Subresource == "status") && info.Verb != "proxy"
-			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace, info.Resource, ofCore && info.Resource == "nodes", ofCore && info.Resource == "pods", info.Name}); err == nil && got != want {
+			streams := info.Verb == "proxy" || info.Subresource != "" && info.Subresource != "status"
+			if got, want := Of(method, u.Path, u.RawQuery), (Call{kindOf(method, info), info.Namespace, info.Resource, ofCore && info.Resource == "nodes", ofCore && info.Resource == "pods", info.Name, streams}); err == nil && got != want {
 				t.Fatalf("%s %s is %v, want %v", method, u, got, want)
 			}
 		}

@@ -47,6 +47,20 @@ func NewRoster(ask Asker) *Roster {
 // LeaseName is that of the gateway's own Lease.
 func (r *Roster) LeaseName() string { return r.name }
 
+// Rank returns the gateway's place among those of the last exchange, from 0. Each has another.
+// Before any exchange it is random, so that gateways which cannot hear each other do not all take the same.
+func (r *Roster) Rank() (rank int) {
+	if r.known == nil {
+		return int(r.name[len(r.name)-1])
+	}
+	for name := range r.known {
+		if name < r.name {
+			rank++
+		}
+	}
+	return rank
+}
+
 // Exchange tells the gateway's load, and returns those of the others that run. joined says that one of them is new.
 func (r *Roster) Exchange(ctx context.Context, own Load) (others []Load, joined bool, err error) {
 	var list coordinationv1.LeaseList

@@ -1,11 +1,15 @@
 package identity
 
 import (
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"hash/maphash"
 	"strings"
 	"time"
+
+	"k8s.io/apiserver/pkg/authentication/user"
 )
 
 // nodesFlow is that of all nodes together.
@@ -23,6 +27,24 @@ func (c Caller) Flow() uint64 {
 		return maphash.String(seed, subject) | userBit
 	}
 	return c.ID
+}
+
+// FlowName names the caller's flow for an operator. A token that states no subject gets a name from its hash, which is the same at every gateway.
+func (c Caller) FlowName() string {
+	switch {
+	case c.Node:
+		return user.NodesGroup
+	case !c.Known:
+		return "strangers"
+	case c.User != nil:
+		return c.User.GetName()
+	}
+	subject := ClaimsOf(c.Authorization).Subject
+	if subject != "" {
+		return subject
+	}
+	hash := sha256.Sum256([]byte(tokenOf(c.Authorization)))
+	return fmt.Sprintf("token-%x", hash[:4])
 }
 
 // Claims are what a token says of itself.

@@ -12,6 +12,9 @@ const (
 	// unknownUnits is for a shape that has not been seen to its end. The first to end tells what all that wait cost.
 	unknownUnits, unknownConfinedUnits = 2 * wideUnits, 4
 
+	// A get weighs getUnits, and one more for each getStepBytes, up to wideUnits. Its time is mostly the store's, and so counts for nothing.
+	getUnits, getStepBytes = 2, 64 << 10
+
 	// What a shape selects may have grown since.
 	costLasts = 10 * time.Minute
 	// mostShapes take about 10 MB.
@@ -35,6 +38,8 @@ func (c costs) units(now time.Time, shape Shape) int {
 	known, ok := c[shape]
 	ok = ok && now.Sub(known.at) < costLasts
 	switch {
+	case shape.get:
+		return int(min(getUnits+known.bytes/getStepBytes, wideUnits))
 	case !ok && shape.confined:
 		return unknownConfinedUnits
 	case !ok:

@@ -1,7 +1,7 @@
-// Package listgate keeps a crowd of wide reads from exhausting the apiservers. Those are lists, and watches that begin with every object.
+// Package listgate keeps a crowd of reads from exhausting the apiservers. Those are lists, watches that begin with every object, and gets.
 //
 // It learns what each shape of read costs from the answers. A read weighs some units by that, and a gateway has so many units under way in each pool.
-// Each resource has one pool for narrow reads and one for the rest, so that neither wide reads nor a shard that is down hold up others. One flow, such as a service account
+// Each resource has a pool for gets, one for narrow lists and one for the rest, so that neither wide reads nor a shard that is down hold up others. One flow, such as a service account
 // on every node, gets half of a pool at most, and the flows that wait take turns. What cannot wait is refused before it has cost an apiserver anything.
 package listgate
 
@@ -32,7 +32,8 @@ type Request struct {
 type Gate struct {
 	mu    sync.Mutex
 	costs costs
-	units int                // of each pool
+	units int // of each pool
+	lanes lanes
 	pools map[poolName]*pool // that have a read waiting or under way
 	turns uint64             // given so far
 	stats Stats
@@ -42,8 +43,8 @@ type Gate struct {
 type Stats struct{ Waiting, UnderWay int }
 
 type poolName struct {
-	resource string
-	narrow   bool
+	resource     string
+	gets, narrow bool
 }
 
 type pool struct {
@@ -77,14 +78,15 @@ type waiter struct {
 
 // New returns a gate for one gateway in front of one apiserver.
 func New() *Gate {
-	return &Gate{costs: costs{}, units: unitsPerAPIServer, pools: map[poolName]*pool{}}
+	return &Gate{costs: costs{}, units: unitsPerAPIServer, lanes: lanes{count: 1, units: map[int]int{}}, pools: map[poolName]*pool{}}
 }
 
-// Share gives the gate its part of what the apiservers can bear. That is never less than one apiserver's.
-func (g *Gate) Share(apiservers, gateways int) {
+// Share gives the gate its whole apiservers, and at least one. rank is the gateway's place among all, from 0.
+func (g *Gate) Share(apiservers, gateways, rank int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.units = max(unitsPerAPIServer, unitsPerAPIServer*apiservers/gateways)
+	g.lanes.count = max(1, apiservers/gateways)
+	g.lanes.first, g.units = rank*g.lanes.count, unitsPerAPIServer*g.lanes.count
 }
 
 // Stats describes the gate.
@@ -112,7 +114,7 @@ func (g *Gate) admitOrQueue(ctx context.Context, read *Read, verdict func(*Read)
 	defer g.mu.Unlock()
 	now := time.Now()
 	units := g.costs.units(now, read.Shape)
-	read.pool = poolName{read.Resource, units < wideUnits}
+	read.pool = poolName{read.Resource, read.Shape.get, read.Shape.get || units < wideUnits}
 	p, f := g.flowOf(read)
 	_, ahead := g.next(now, p)
 	switch {
@@ -175,6 +177,9 @@ func (g *Gate) begin(now time.Time, p *pool, f *flow, read *Read, units int) {
 	g.turns++
 	read.sent, read.units, p.units, f.lastTurn = now, units, p.units+units, g.turns
 	f.count(read, units, 0)
+	if !read.pool.narrow {
+		read.lane = g.lanes.take(units)
+	}
 	g.stats.UnderWay++
 }
 
@@ -232,6 +237,9 @@ func (g *Gate) end(read *Read, took cost, succeeded, whole bool) {
 	}
 	p, f := g.flowOf(read)
 	p.units -= read.units
+	if !read.pool.narrow {
+		g.lanes.give(read.lane, read.units)
+	}
 	f.count(read, -read.units, 0)
 	g.stats.UnderWay--
 	g.advance(took.at, read.pool, p)

@@ -3,6 +3,7 @@ package listgate
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -105,7 +106,7 @@ func TestACrowdGetsOneWideListAtATimeAndHoldsUpNobody(t *testing.T) {
 func TestManyCrowdsTogetherStayWithinTheShareAndTakeTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := New()
-		g.Share(6, 3)
+		g.Share(6, 3, 0)
 		listOnce(t.Context(), g, "pods", controller, huge, uncounted)
 		ctx, stop := context.WithCancel(t.Context())
 		var all sync.WaitGroup
@@ -296,4 +297,58 @@ func TestShapes(t *testing.T) {
 			t.Errorf("%v are alike: %v", pair, !alike)
 		}
 	}
+}
+
+func admitted(t *testing.T, g *Gate, request Request) (read *Read) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	verdict := make(chan *Read, 1)
+	if g.Enter(ctx, request, func(r *Read) { verdict <- r }) {
+		return nil
+	}
+	return <-verdict
+}
+
+func TestFewerLargeGetsAreUnderWayThanSmallOnesHoweverSlowTheStoreIs(t *testing.T) {
+	for bytes, want := range map[int]int{tiny: 32, 1 << 20: 4} {
+		synctest.Test(t, func(t *testing.T) {
+			g := New()
+			get := func() *Read {
+				return admitted(t, g, Request{"secrets", ShapeOfGet(agents, "secrets"), agents, accounts.Add(1), Get})
+			}
+			first := get()
+			time.Sleep(3 * time.Second)
+			first.Began(http.StatusOK, "")
+			first.Received(filler[:bytes])
+			first.End(true)
+			underWay := 0
+			for get() != nil {
+				underWay++
+			}
+			if underWay != want {
+				t.Errorf("%d gets of %d bytes are under way", underWay, bytes)
+			}
+		})
+	}
+}
+
+func TestAllGatewaysTogetherKeepTheBoundAtEachAPIServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const apiservers, gateways = 7, 3
+		at := map[int]int{}
+		for rank := range gateways {
+			g := New()
+			g.Share(apiservers, gateways, rank)
+			listOnce(t.Context(), g, "pods", controller, huge, uncounted)
+			for flow := range uint64(20) {
+				place, wide := admitted(t, g, Request{"pods", Shape{hash: huge}, flow, flow, List}).Lane()
+				if wide {
+					at[place%apiservers]++
+				}
+			}
+		}
+		if !maps.Equal(at, map[int]int{0: 2, 1: 2, 2: 2, 3: 2, 4: 2, 5: 2}) {
+			t.Errorf("the widest lists went to %v", at)
+		}
+	})
 }

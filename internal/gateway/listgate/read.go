@@ -27,6 +27,7 @@ type Read struct {
 	pool  poolName
 	sent  time.Time
 	units int
+	lane  int
 
 	mu           sync.Mutex
 	took         cost
@@ -35,6 +36,14 @@ type Read struct {
 	period       time.Duration
 	timer        *time.Timer // of the period
 	ended        bool
+}
+
+// Lane returns the place, in an order that all gateways share, of the apiserver that should get a wide read. Any may get another read.
+func (r *Read) Lane() (place int, wide bool) {
+	if r == nil {
+		return 0, false
+	}
+	return r.lane, !r.pool.narrow
 }
 
 // Began takes the head of the answer.

@@ -15,6 +15,7 @@ type Shape struct {
 	hash uint64
 	// confined reads are of one namespace or one node, and so are mostly narrow.
 	confined bool
+	get      bool
 }
 
 // A Form is how a read's objects end.
@@ -23,6 +24,7 @@ type Form int
 // The forms.
 const (
 	Ungated     Form = iota // a watch that begins with no objects, or any read of one object by name
+	Get                     // with the answer, which has one object at most
 	List                    // with the answer
 	MarkedWatch             // with a bookmark, as sendInitialEvents asks
 	PlainWatch              // with nothing
@@ -58,7 +60,13 @@ func ShapeOf(watch bool, path, rawQuery, accept string) (Shape, Form) {
 		form, query.Get("continue") != "",
 		path, accept, selector, query.Get("labelSelector"), query.Get("limit"), version, query.Get("resourceVersionMatch"),
 	})
-	return Shape{hash, strings.Contains(path, "/namespaces/") || strings.Contains(selector, "spec.nodeName=*")}, form
+	return Shape{hash: hash, confined: strings.Contains(path, "/namespaces/") || strings.Contains(selector, "spec.nodeName=*")}, form
+}
+
+// ShapeOfGet takes a read of one object, given its resource, or of a document such as OpenAPI's, given its path.
+// Objects differ too much in size for one flow's gets to tell the cost of another's.
+func ShapeOfGet(flow uint64, what string) Shape {
+	return Shape{get: true, hash: maphash.String(seed, what) ^ flow}
 }
 
 // shapeOfFields leaves out the values that name a node or an object, since each of those selects about as much as the next.

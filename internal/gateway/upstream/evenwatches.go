@@ -2,7 +2,6 @@ package upstream
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,8 +39,7 @@ func (s *Set) evenWatches() {
 	var ready []*watchLoad
 	for _, server := range s.servers {
 		load := &server.watches
-		passedOver := slices.ContainsFunc(s.servers, func(o *Server) bool { return o.General && o.Ready() && HealthiestFirst(o, server) < 0 })
-		if !server.General || !server.Ready() || passedOver {
+		if !s.amongHealthiest(server) {
 			load.readySince = time.Time{}
 			load.surplus.Store(0)
 			continue

@@ -113,7 +113,7 @@ func (s *Set) Review(ctx context.Context, caller identity.Caller, path string, r
 	}
 	r := s.servers[0].request(ctx, http.MethodPost, path, string(question)) // Send chooses the host
 	r.Header.Set("Authorization", caller.Authorization)
-	response, _, err := s.Send(r, apicall.Other, caller)
+	response, _, err := s.Send(r, apicall.Other, caller, nil)
 	if err != nil {
 		return err
 	}

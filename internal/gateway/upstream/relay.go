@@ -28,7 +28,7 @@ type Relay struct {
 	Receiver h2.Receiver
 	// Hold is resume.Options', for a watch. If it is nil, a frame of any size is held.
 	Hold func(bytes int) bool
-	// Server is who answers. The Receiver may read it while it is told that the answer began.
+	// Server is who answers. If it is set at the Start, that one is tried first. The Receiver may read it while it is told that the answer began.
 	Server *Server
 
 	set     *Set
@@ -53,7 +53,11 @@ func (s *Set) Start(r *Relay) {
 		r.followLocked()
 		r.mu.Unlock()
 	}
-	r.startAtFittest()
+	if r.Server != nil {
+		r.startAt(r.Server)
+	} else {
+		r.startAtFittest()
+	}
 }
 
 func (r *Relay) startAtFittest() {

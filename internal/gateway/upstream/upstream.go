@@ -120,11 +120,31 @@ func (s *Set) CountReady() (ready int) {
 	return ready
 }
 
-// Send sends a request, whose URL and headers it changes, and returns who has answered.
-func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller) (response *http.Response, from *Server, err error) {
+// At returns the healthiest apiservers in turn, in an order that all gateways share, or nil if none is ready.
+func (s *Set) At(place int) *Server {
+	fit := slices.DeleteFunc(slices.Clone(s.servers), func(o *Server) bool { return !s.amongHealthiest(o) })
+	if len(fit) == 0 {
+		return nil
+	}
+	slices.SortFunc(fit, func(a, b *Server) int { return cmp.Compare(a.Host, b.Host) })
+	return fit[place%len(fit)]
+}
+
+// amongHealthiest reports whether an apiserver is ready for every request, and no other passes more of its checks.
+func (s *Set) amongHealthiest(server *Server) bool {
+	passedOver := slices.ContainsFunc(s.servers, func(o *Server) bool { return o.General && o.Ready() && HealthiestFirst(o, server) < 0 })
+	return server.General && server.Ready() && !passedOver
+}
+
+// Send sends a request, whose URL and headers it changes, and returns who has answered. It tries the preferred apiserver first, unless that is nil.
+func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller, preferred *Server) (response *http.Response, from *Server, err error) {
 	var tried []*Server
 	for err = ErrUnsent; errors.Is(err, ErrUnsent); tried = append(tried, from) {
-		if from = s.choose(kind, caller, tried); from == nil {
+		from = preferred
+		if from == nil || len(tried) > 0 {
+			from = s.choose(kind, caller, tried)
+		}
+		if from == nil {
 			break
 		}
 		if len(tried) > 0 && r.Body != nil {
