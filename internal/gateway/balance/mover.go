@@ -27,14 +27,16 @@ const (
 //
 // A caller comes straight back if it has only this gateway's address, or if the load balancer does not use the emptier gateway.
 // So sending a caller away costs a credit, and only those that stay away earn more. With no credit it makes a small trial, ever less often.
+// Callers can also stay away and still never reach the emptier gateway. So none earns credit once as many were sent away as the gateway has held.
 type Mover struct {
 	// away has, for each caller that was lately sent away, the time from which it counts as gone. Callers can share an account.
-	away        map[uint64][]time.Time
-	lastRound   time.Time
-	lastCallers int // in that round
-	credit      int
-	unevenSince time.Time // or zero
-	nextTrial   time.Time
+	away           map[uint64][]time.Time
+	lastRound      time.Time
+	lastCallers    int // in that round
+	credit         int
+	unevenSince    time.Time // or zero
+	nextTrial      time.Time
+	sent, mostHeld int // since unevenSince
 }
 
 // Restart forgets that callers have come back. It is for when a gateway has joined.
@@ -52,8 +54,9 @@ func (m *Mover) Round(now time.Time, callers []Caller, fits int, others []Load) 
 		return nil
 	}
 	if m.unevenSince.IsZero() {
-		m.unevenSince, m.nextTrial = now, now
+		m.unevenSince, m.nextTrial, m.sent, m.mostHeld = now, now, 0, 0
 	}
+	m.mostHeld = max(m.mostHeld, len(callers))
 	if m.credit == 0 && underWay == 0 && !now.Before(m.nextTrial) {
 		m.credit = max(4, len(callers)/64)
 		m.nextTrial = now.Add(now.Sub(m.unevenSince) / 2)
@@ -72,7 +75,7 @@ func (m *Mover) Round(now time.Time, callers []Caller, fits int, others []Load) 
 		m.away[caller.Account] = append(m.away[caller.Account], now.Add(wait))
 		chosen = append(chosen, i)
 	}
-	m.credit -= len(chosen)
+	m.credit, m.sent = m.credit-len(chosen), m.sent+len(chosen)
 	return chosen
 }
 
@@ -89,7 +92,7 @@ func (m *Mover) followDepartures(now time.Time, callers []Caller) (underWay int)
 	m.lastRound = now
 	for account, sent := range m.away {
 		left := slices.DeleteFunc(sent, now.After)
-		m.credit = min(m.credit+reward*(len(sent)-len(left)), len(callers))
+		m.credit = min(m.credit+reward*(len(sent)-len(left)), len(callers), max(m.credit, m.mostHeld-m.sent))
 		m.away[account], underWay = left, underWay+len(left)
 		if len(left) == 0 {
 			delete(m.away, account)

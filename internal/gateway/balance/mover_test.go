@@ -157,6 +157,18 @@ func TestCallersThatComeStraightBackAreSeldomSentAway(t *testing.T) {
 	}
 }
 
+// Callers then do go to other gateways, but never to the one that lacks them.
+func TestAGatewayThatTheLoadBalancerLacksDoesNotKeepCallersGoingRound(t *testing.T) {
+	const each = 640
+	s := newSite(1, "none", each, each, each, 0)
+	s.choose = func(int) int { return s.dice.IntN(3) }
+	s.run(time.Hour)
+	t.Log(s.moves, "moves")
+	if s.moves > 3*each*3/2 {
+		t.Error("those are too many")
+	}
+}
+
 func TestAGatewayThatTheLoadBalancerAddsLateStillGetsItsShare(t *testing.T) {
 	s := newSite(1, "fewest", 2000, 0)
 	fewest := s.choose
