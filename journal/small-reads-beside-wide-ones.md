@@ -3,10 +3,11 @@
 **Problem.** CoreDNS 1.8.4 served 3,300 records from the store. While 400 callers asked for a wildcard, each of which reads all the records, a lookup of one name took 1 to 2 s.
 It reads a prefix for every name, so to the router both are lists, of one flow and on one connection.
 
-A lookup waited in two lines:
+A lookup waited in three lines:
 
 1. **For a page's turn.** A flow has 16 pages under way, and its other lists wait in order of arrival.
 2. **For the connection's window.** While that is closed, a small reply joins the ring of large ones, and waits for 16 KB of each: 6.4 MB for 400.
+3. **In the client's own socket.** `ss` showed 1 to 8 MB unread there, since CoreDNS decodes more slowly than the router sends. We found this last.
 
 | Option | Verdict |
 |---|---|
@@ -15,6 +16,8 @@ A lookup waited in two lines:
 | **Do so only for a list that would wait** | Built. The shard prices the range from its count and 32 samples, and declines it above 64 KiB. The tries have turns of their own, so a storm of lists takes none from gets |
 | Put a reply of one frame at the front of the ring | A stream of small replies would starve the large ones |
 | **A second ring for such replies, with half the bytes** | Built |
+| Use only a part of the client's HTTP/2 window | grpc-go gives it back a quarter at a time, which is 4 MB, and stops growing it if it is not filled. Not built |
+| **Follow large replies with pings, and stay within 1 MiB of the last that was answered** | Built, for connections with 16 calls open or more. A distant client gets what 1 GiB a second makes in its round trip |
 
 These are medians of one run each. The store, CoreDNS and the callers shared five cores of a machine whose host withheld up to half its time.
 
@@ -22,8 +25,19 @@ These are medians of one run each. The store, CoreDNS and the callers shared fiv
 |---|--:|--:|--:|
 | Before | 1,529 | 2,207 | 2,648 |
 | The second ring alone | 1,897 | 2,511 | 2,406 |
-| Both | 279 | 3,122 | 1,955 |
+| That and the tries | 279 | 3,122 | 1,955 |
 | etcd 3.7.4 | 47 | 4,936 | 845 |
+
+Later the machine was calm, and each row had the same cores for 15 s. A second CoreDNS, with its own connections, and a name that needs no store tell the lines apart.
+
+| | One name, ms | At a second CoreDNS | With no store | Wildcards answered |
+|---|---|--:|--:|---|
+| Before | 315, 361 | 243 | 7 | 14,904, 14,639 |
+| The ring and the tries | 145, 129 | 10 | 10 | 13,144, 13,686 |
+| **And the pings** | **29** | | | 14,391 |
+| etcd 3.7.4 | 5 | | | 3,885 |
+
+A first form, with a ping after every write, took 36 ms. etcd's lookups are quicker because it sends a quarter as much, which leaves CoreDNS idle.
 
 **A wrong guess.** Our first test had clientv3 of today as the caller, and passed before any fix, at 157 ms against 3.3 s. There the client was the slower end, so no list waited at the router.
 The ring alone gained nothing with CoreDNS, since the first line hid it. `TestSmallReplyWaitsForNoRoundOfManyLargeOnes` shows it by bytes.

@@ -18,6 +18,13 @@ On a full link that round trip is itself a queue. It was tripled, and the reserv
 
 The ranges are of 5 s spans in one run each. The first two ran while the host withheld a third of the machine, and the third did not. The credit is the fairer witness: 64 KiB throughout, against 0.7 to 1.5 MB.
 
+At the full rate and link, with 5,000 nodes, everything on five calm cores and disks in memory, the five spans of the flood had these p99s in one run each:
+
+| | Renewals' p99, ms | Swaps stored a second, at the end |
+|---|---|--:|
+| Before | 33, 46, 180, 56, 217 | 13,063 |
+| After | 20, 19, 26, 19, 18 | 12,536 |
+
 The queue is the smoothed round trip less the shortest, plus the unsent bytes at the delivery rate. It counts once it is over both the class's aim and a quarter of the writes' round trip.
 
 **Left.**

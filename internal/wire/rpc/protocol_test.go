@@ -114,6 +114,58 @@ func TestSmallReplyWaitsForNoRoundOfManyLargeOnes(t *testing.T) {
 	}
 }
 
+func TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader(t *testing.T) {
+	const replies, smallID = 4 * crowdedConnCalls, 8*crowdedConnCalls + 1
+	server := startPlainServer(t)
+	c := dialRaw(t, server.address)
+	c.setWindow(maxWindow)
+	do(c.WriteWindowUpdate(0, 1<<30))
+	var calls []*Call
+	for i := range uint32(replies) {
+		c.call(2*i+1, methodHold, nil)
+		calls = append(calls, await(t, server.held))
+	}
+	large := randomBytes(1, 200_000)
+	for _, call := range calls {
+		call.ReplyOwned([][]byte{large}, nil)
+	}
+	received, ended, pings := 0, 0, [][8]byte(nil)
+	readFrame := func() (isSmall bool) {
+		switch f := readUntil[http2.Frame](c, nil).(type) {
+		case *http2.DataFrame:
+			received += len(f.Data())
+			return f.StreamID == smallID
+		case *http2.PingFrame:
+			pings = append(pings, f.Data)
+		case *http2.MetaHeadersFrame:
+			if f.StreamEnded() {
+				ended++
+			}
+		}
+		return false
+	}
+	for received < leastLeadBytes {
+		readFrame()
+	}
+	c.call(smallID, methodEcho, []byte("small"))
+	for !readFrame() {
+	}
+	if received > leastLeadBytes+2*maxFrameBytes {
+		t.Errorf("%d bytes came before the small reply, though no ping had been answered", received)
+	}
+
+	for ended <= replies {
+		for _, ping := range pings {
+			do(c.WritePing(true, ping))
+		}
+		pings = nil
+		readFrame()
+	}
+	if want := replies*len(framed(large)) + len(framed([]byte("small"))); received != want {
+		t.Errorf("%d of %d bytes came", received, want)
+	}
+}
+
 var badRequests = []struct {
 	name string
 	send func(*script)

@@ -151,6 +151,9 @@ func (c *serverConn) sendPingLocked(ping sentPing) {
 }
 
 func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
+	if c.t.turns.lead.acknowledge(payload) {
+		return true
+	}
 	p := &c.pings
 	i := uint32(payload) - p.answered - 1
 	if payload > math.MaxUint32 || i >= uint32(len(p.underWay)) {

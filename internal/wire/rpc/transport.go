@@ -152,7 +152,7 @@ func (t *transport) greetLocked(settings ...http2.Setting) {
 // it starts the writer and runs the callbacks that fell due.
 func (t *transport) unlock() {
 	t.accountOutputLocked()
-	pending := t.out != nil || !t.turns.empty() && t.sendWindow > 0 || t.mayPullLocked()
+	pending := t.out != nil || t.turns.ready() && t.sendWindow > 0 || t.mayPullLocked()
 	start := pending && !t.writing && !t.corked.Load() && !t.awaitsPollLocked()
 	if start {
 		t.writing = true

@@ -7,9 +7,15 @@ package rpc
 type turns struct {
 	short, long ring
 	shortAhead  int // the bytes that the short line has sent beyond the long one, while both waited
+	lead        lead
 }
 
 func (q *turns) empty() bool { return q.short.first == nil && q.long.first == nil }
+
+func (q *turns) longMayGo() bool { return q.long.first != nil && !q.lead.usedUp() }
+
+// ready reports whether a stream could have a turn, if the connection's window has room.
+func (q *turns) ready() bool { return q.short.first != nil || q.longMayGo() }
 
 func (q *turns) lineOf(s *stream) *ring {
 	if s.shortMessage {
@@ -21,26 +27,31 @@ func (q *turns) lineOf(s *stream) *ring {
 func (q *turns) push(s *stream)   { q.lineOf(s).push(s) }
 func (q *turns) remove(s *stream) { q.lineOf(s).remove(s) }
 
-// giveTurn lets the next stream add a frame to the output, and returns its length.
-func (q *turns) giveTurn() int {
-	bothWait := q.short.first != nil && q.long.first != nil
+// giveTurn lets the next stream add a frame to the output, and returns its length and whether that is of a long message.
+func (q *turns) giveTurn() (length int, long bool) {
+	bothWait := q.short.first != nil && q.longMayGo()
 	s, direction := q.short.first, 1
 	if s == nil || bothWait && q.shortAhead > 0 {
 		s, direction = q.long.first, -1
 	}
 	q.remove(s)
-	length := s.takeTurnLocked()
+	length = s.takeTurnLocked()
 	if bothWait {
 		q.shortAhead += direction * length
 	}
-	return length
+	return length, direction < 0
 }
 
 // takeTurnsLocked lets the queued streams add a frame each, round and round.
 func (t *transport) takeTurnsLocked() {
-	for room := t.outputLimitLocked(t.pacer.Burst(turnBytes)); room > 0 && t.sendWindow > 0 && !t.turns.empty(); {
-		room -= t.turns.giveTurn()
+	for room := t.outputLimitLocked(t.pacer.Burst(turnBytes)); room > 0 && t.sendWindow > 0 && t.turns.ready(); {
+		length, long := t.turns.giveTurn()
+		if long && t.crowded() {
+			t.countLeadLocked(length)
+		}
+		room -= length
 	}
+	t.pingLeadLocked()
 }
 
 // ring is a first-in, first-out queue of streams, linked through the streams.
