@@ -21,7 +21,7 @@ spec:
         - keyspace-gateway
         - --listen=:6444
         - --metrics-listen=:6445
-        - --apiservers=https://api-1:6443,https://api-2:6443 # name all of yours
+        - --apiservers=https://api-1:6443,https://api-2:6443 # name all of yours that are not reserved
         - --kubeconfig=/etc/keyspace-gateway/kubeconfig
         - --tls-cert-file=/etc/keyspace-gateway/tls.crt
         - --tls-private-key-file=/etc/keyspace-gateway/tls.key

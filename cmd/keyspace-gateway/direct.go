@@ -17,6 +17,7 @@ import (
 // directFlags are --direct and the flags that only it uses.
 type directFlags struct {
 	resources, authorizers []string
+	reservedHosts          []string
 	files                  clearance.Files
 	unaudited              bool
 	acceptedRelease        string
@@ -37,6 +38,7 @@ func (f *directFlags) add(cmd *cobra.Command) {
 	// rules. Turn it on if no gateway knows that release yet, and `keyspace-gateway check` passes. See journal/upgrades-of-kubernetes.md.
 	flags.StringVar(&f.acceptedRelease, "direct-accept-release", "", "with --direct: give "+clearance.NextRelease()+" to write directly beside that release of Kubernetes too, if it passes the gateway's tests")
 	flags.StringSliceVar(&f.authorizers, "authorization-mode", nil, "with --direct: the apiservers' authorizers in their order, if one is a webhook")
+	flags.StringSliceVar(&f.reservedHosts, "reserved-apiserver-hosts", nil, "with --direct: the host names of the machines whose apiservers serve only the control plane")
 	flags.StringVar(&f.dir, "dir", "", "with --direct: the directory that the store runs from on this machine")
 	flags.StringVar(&f.config, "config", "", "with --direct: the store's cluster file, on a machine that runs none of it")
 	flags.StringVar(&f.cert, "cert", "", "a client's certificate for the store, with --config")
@@ -52,6 +54,7 @@ func (f *directFlags) options() (_ *direct.Options, err error) {
 		return nil, nil
 	}
 	o := &direct.Options{Settings: clearance.Settings{Files: f.files, Unaudited: f.unaudited, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
+	o.ReservedHosts = f.reservedHosts
 	if f.acceptedRelease != "" {
 		err = clearance.CheckAcceptable(f.acceptedRelease)
 		if err != nil {

@@ -27,6 +27,7 @@ func gatewayCertsCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "wrote the gateway's files in", o.Out)
+			fmt.Fprintf(cmd.OutOrStdout(), "callers may reach it as %q\n", result.Names)
 			for _, r := range result.Requests {
 				fmt.Fprintf(cmd.OutOrStdout(), "the key of %s is not here: have it sign %s with that request's extensions, and save the certificate as %s\n", r.Authority, r.File, r.Certificate)
 			}
@@ -37,7 +38,7 @@ func gatewayCertsCommand() *cobra.Command {
 	flags.StringVar(&o.PKI, "pki", "/etc/kubernetes/pki", "the directory with Kubernetes' authorities; for one whose .key is not there, requests to sign are written")
 	flags.StringVar(&o.ProxyAuthority, "front-proxy-ca", gatewaycerts.DefaultProxyAuthority, "the name in --pki, without .crt, of the authority that the apiservers trust for front proxies")
 	flags.StringVar(&o.Out, "out", "gateway", "the directory for the files")
-	flags.StringSliceVar(&o.Hosts, "host", nil, "the names or addresses by which nodes reach the gateways, such as their load balancer's")
+	flags.StringSliceVar(&o.Hosts, "host", nil, "the names or addresses by which nodes reach the gateways, such as their load balancer's; those of apiserver.crt in --pki are added")
 	flags.StringVar(&o.APIServer, "apiserver", "https://127.0.0.1:6443", "the apiserver's URL in the kubeconfig")
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"io"
 	"os"
@@ -99,4 +100,25 @@ func TestGatewayCertsUseAnExistingAuthorityOfFrontProxies(t *testing.T) {
 		t.Error("another authority was made")
 	}
 	checkGatewayCertificate(t, filepath.Join(out, "proxy"), filepath.Join(pki, "aggregator-ca.crt"), "", x509.ExtKeyUsageClientAuth)
+}
+
+func TestGatewayCertsTakeTheAPIServersNames(t *testing.T) {
+	pki, out := t.TempDir(), t.TempDir()
+	succeed(t, "certs", "--out", pki)
+	authority, _, err := trust.OpenAuthority(pki)
+	mustHave(0, err)
+	names, file := []string{"10.96.0.1", "fd00::1", "kubernetes.default.svc.example"}, filepath.Join(pki, "apiserver.crt")
+	mustHave(0, authority.Sign(file, filepath.Join(pki, "apiserver.key"), pkix.Name{CommonName: "kube-apiserver"}, names, x509.ExtKeyUsageServerAuth))
+	args := []string{"certs", "gateway", "--pki", pki, "--out", out, "--host", "nodes.example"}
+	succeed(t, args...)
+
+	mustHave(0, os.WriteFile(file, []byte("half a file"), 0o600))
+	cmd := rootCommand()
+	cmd.SetArgs(args)
+	if cmd.Execute() == nil {
+		t.Error("a renewal passed over an apiserver's certificate that it could not read")
+	}
+	for _, name := range append(names, "nodes.example", "kubernetes.default.svc") {
+		checkGatewayCertificate(t, filepath.Join(out, "tls"), filepath.Join(pki, "ca.crt"), name, x509.ExtKeyUsageServerAuth)
+	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,8 @@ import (
 func kubeFlagsCommand() *cobra.Command {
 	var o kubeflags.Options
 	var machine, gatewayCA string
+	var private bool
+	var callerFlags []string // those that say who may call the apiserver, whatever its store
 	cmd := &cobra.Command{
 		Use:   "kube-flags",
 		Short: "Print the flags that point kube-apiserver at the cluster, one to a line",
@@ -23,6 +26,11 @@ func kubeFlagsCommand() *cobra.Command {
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
 	cmd.Flags().BoolVar(&o.Force, "force", false, "name other machines' routers too, although renewals stall for 10 s when one of those loses power")
 	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine; by itself, print only those")
+	cmd.Flags().BoolVar(&private, "private", false, "keep the apiserver out of the kubernetes Service, since pods use the gateways or it is reserved for the control plane")
+	printFlags := func(storeFlags []string) error {
+		_, err := fmt.Fprintln(cmd.OutOrStdout(), strings.Join(slices.Concat(storeFlags, callerFlags), "\n"))
+		return err
+	}
 	onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		o.Machine = client.Cluster.Machine(machine)
 		if cmd.Flags().Changed("machine") && o.Machine == nil {
@@ -32,25 +40,27 @@ func kubeFlagsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if gatewayCA != "" {
-			flags = append(flags, gatewaycerts.APIServerFlags(gatewayCA)...)
-		}
 		for _, note := range notes {
 			fmt.Fprintln(cmd.ErrOrStderr(), note)
 		}
-		_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(flags, "\n"))
-		return err
+		return printFlags(flags)
 	})
 	withCluster := cmd.RunE
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		storeOptions := cmd.Flags().NFlag()
 		if gatewayCA != "" {
 			fmt.Fprintln(cmd.ErrOrStderr(), gatewaycerts.ExistingProxiesNote)
+			callerFlags = gatewaycerts.APIServerFlags(gatewayCA)
+			storeOptions--
 		}
-		if gatewayCA == "" || cmd.Flags().NFlag() > 1 {
+		if private {
+			callerFlags = append(callerFlags, kubeflags.Private)
+			storeOptions--
+		}
+		if gatewayCA == "" || storeOptions > 0 {
 			return withCluster(cmd, args)
 		}
-		_, err := fmt.Fprintln(cmd.OutOrStdout(), strings.Join(gatewaycerts.APIServerFlags(gatewayCA), "\n")) // the store may be etcd
-		return err
+		return printFlags(nil) // the store may be etcd
 	}
 	return cmd
 }

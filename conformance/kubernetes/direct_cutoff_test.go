@@ -20,11 +20,6 @@ func TestAGatewayThatIsCutOffStopsGoingByOldSettings(t *testing.T) {
 	d.node, d.lease = n.Clientset, n.lease
 	d.awaitWays(t, "direct", "direct")
 	usual := append([]string{"--authorization-mode=Node,RBAC"}, d.flags...)
-	kill := func(process int) {
-		must(t, d.plane.processes[process].Kill())
-		_, err := d.plane.processes[process].Wait()
-		must(t, err)
-	}
 	startEncrypting := func(resource string) {
 		config := d.file(resource+".yaml", strings.Replace(encryptsSecrets, "[secrets]", "["+resource+"]", 1))
 		d.plane.startAPIServer(0, append(slices.Clip(usual), "--encryption-provider-config="+config))
@@ -36,8 +31,8 @@ func TestAGatewayThatIsCutOffStopsGoingByOldSettings(t *testing.T) {
 	}
 	createEvent := func(ctx context.Context) error { return d.createEvent(ctx, shop) }
 
-	kill(0)
-	kill(1)
+	d.killAPIServer(t, 0)
+	d.killAPIServer(t, 1)
 	time.Sleep(settingTime)
 	must(t, createEvent(t.Context())) // since no apiserver runs
 
@@ -48,7 +43,7 @@ func TestAGatewayThatIsCutOffStopsGoingByOldSettings(t *testing.T) {
 	}
 	must(t, d.renew(t.Context()))
 
-	kill(2)
+	d.killAPIServer(t, 2)
 	startEncrypting("leases.coordination.k8s.io")
 	d.gateway.awaitLog(t, `write="update leases" because=.*now encrypts Leases`)
 	if !fails(d.renew) {

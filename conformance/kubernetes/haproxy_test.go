@@ -39,14 +39,21 @@ func startHAProxy(t *testing.T, gateways ...gateway) (address string) {
 	shipped, err := os.ReadFile(haproxyFile)
 	must(t, err)
 	address = "127.0.0.1:" + freePort(t)
-	text := regexp.MustCompile(`(?m)^ +(chroot|user|group) .*`).ReplaceAllString(string(shipped), "")
-	text = strings.NewReplacer("bind :6443", "bind "+address, "log /dev/log", "log stdout").Replace(text)
+	text := strings.Replace(string(shipped), "bind :6443", "bind "+address, 1)
 	for i, g := range gateways {
 		checks, err := url.Parse(g.metricsURL)
 		must(t, err)
 		line := fmt.Sprintf("server gateway-%d ", i+1)
 		text = regexp.MustCompile(line+`.*`).ReplaceAllString(text, line+strings.TrimPrefix(g.url, "https://")+" port "+checks.Port())
 	}
+	runHAProxy(t, text, address)
+	return address
+}
+
+// runHAProxy takes what needs root out of a configuration, and waits until HAProxy listens at the address.
+func runHAProxy(t *testing.T, text, address string) {
+	text = regexp.MustCompile(`(?m)^ +(chroot|user|group) .*`).ReplaceAllString(text, "")
+	text = strings.Replace(text, "log /dev/log", "log stdout", 1)
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "haproxy.cfg"), []byte(text), 0o600))
 	startProcess(t, filepath.Join(dir, "haproxy.log"), "haproxy", "-db", "-f", filepath.Join(dir, "haproxy.cfg"))
@@ -54,7 +61,6 @@ func startHAProxy(t *testing.T, gateways ...gateway) (address string) {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	return address
 }
 
 // A stopped process closes no connection, like a machine that has lost power. The nodes have client-go's default of 45 s for that.

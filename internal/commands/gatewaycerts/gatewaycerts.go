@@ -42,8 +42,10 @@ type Options struct {
 	APIServer      string   // a URL
 }
 
-// A Result is what is left for the operator to do.
+// A Result is what the operator must know, and what is left to do.
 type Result struct {
+	// Names are the host names and addresses by which callers may reach the gateway.
+	Names []string
 	// MadeAuthority says that there was no authority for front proxies, so the apiservers must be given the new one.
 	MadeAuthority bool
 	// Requests are for the certificates whose authorities' keys are kept elsewhere.
@@ -72,6 +74,10 @@ func Write(o Options) (result Result, err error) {
 	if o.ProxyAuthority != DefaultProxyAuthority && o.lacks(o.ProxyAuthority+".crt") {
 		return result, fmt.Errorf("--front-proxy-ca: %s has no %s.crt", o.PKI, o.ProxyAuthority)
 	}
+	result.Names, err = o.servingNames()
+	if err != nil {
+		return result, err
+	}
 	authorities := map[string]*trust.Authority{} // that have their keys here
 	for _, name := range []string{"ca", o.ProxyAuthority} {
 		if o.lacks(name+".key") && !o.lacks(name+".crt") {
@@ -92,7 +98,7 @@ func Write(o Options) (result Result, err error) {
 		renameio.WriteFile(in("kubeconfig"), fmt.Appendf(nil, kubeconfig, o.APIServer), 0o644),
 	}
 	for _, c := range []certificate{
-		{"tls", "ca", userName, o.Hosts, x509.ExtKeyUsageServerAuth},
+		{"tls", "ca", userName, result.Names, x509.ExtKeyUsageServerAuth},
 		{"user", "ca", userName, nil, x509.ExtKeyUsageClientAuth},
 		{"proxy", o.ProxyAuthority, proxyName, nil, x509.ExtKeyUsageClientAuth},
 	} {

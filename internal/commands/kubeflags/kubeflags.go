@@ -32,6 +32,9 @@ var overridable = map[string]string{
 // The controller manager may then never catch up, and marks sound nodes as not ready. See journal/a-storm-of-registrations.md.
 const uncachedLeases = "--watch-cache-sizes=leases.coordination.k8s.io#0"
 
+// Private keeps an apiserver from naming itself in the kubernetes Service, so that no pod is sent to it. See journal/pods-through-the-gateway.md.
+const Private = "--endpoint-reconciler-type=none"
+
 // Options say which flags an apiserver gets.
 type Options struct {
 	Machine     *topology.Machine // where it runs, so that it gets that machine's routers; or nil for all routers

@@ -82,6 +82,8 @@ type Settings struct {
 	Unaudited bool
 	// AcceptedRelease is "" or has passed CheckAcceptable. It is the operator's word that this release may be judged by the tests alone.
 	AcceptedRelease string
+	// ReservedHosts are the host names of the machines whose apiservers serve only the control plane.
+	ReservedHosts []string
 }
 
 // Options configures a Clearance.
@@ -130,7 +132,7 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 			c.Ops = append(c.Ops, op)
 		}
 	}
-	c.cutoff = followCutoff(ctx, o.Store)
+	c.cutoff = followCutoff(ctx, o.Store, o.ReservedHosts)
 	c.admission = followAdmission(ctx, o)
 	c.roles = sync.OnceValue(func() *roles { return followRoles(ctx, o) })
 	for _, server := range o.APIServers {

@@ -3,10 +3,12 @@ package clearance
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	coordination "k8s.io/api/coordination/v1"
+	core "k8s.io/api/core/v1"
 	"k8s.io/client-go/kubernetes/scheme"
 
 	"example.com/keyspace.git/internal/gateway/store"
@@ -27,7 +29,7 @@ const (
 )
 
 var (
-	errCutOff          = errors.New("no apiserver answers the gateway, yet the store shows that one runs, and its settings may have changed: check --apiservers and the network")
+	errCutOff          = errors.New("no apiserver answers the gateway, yet the store shows that one runs, and its settings may have changed: check --apiservers, --reserved-apiserver-hosts and the network")
 	errMayBeCutOff     = errors.New("no apiserver answers the gateway, and the store does not show the apiservers' own Leases, so one may run with other settings")
 	errLeasesEncrypted = errors.New("no apiserver answers the gateway, and the store shows that one now encrypts Leases")
 )
@@ -37,7 +39,10 @@ var (
 // Findings outlast silence because a silent apiserver applies its settings to nobody. That is false of one that is silent only to this gateway.
 // The store shows such an apiserver by the renewals of its own Lease. It does not show whether the gateway was given that apiserver,
 // or whether that has reloaded a file, so every apiserver counts. See journal/bugs/a-cut-off-gateway-writes-by-old-settings.md.
+// The exception is one that the operator has reserved for the control plane, since no node's write would ever have met its settings.
 type cutoff struct {
+	reservedHosts []string
+
 	mu        sync.Mutex
 	contactAt time.Time        // when an apiserver was last ready, or a check concluded
 	unheard   unheardWork      // since then
@@ -57,8 +62,8 @@ type unheardWork struct {
 // A leaseHolder is one process of an apiserver. If its Lease is encrypted, it is all the processes that use that Lease.
 type leaseHolder struct{ lease, identity string }
 
-func followCutoff(ctx context.Context, from Store) *cutoff {
-	c := &cutoff{contactAt: time.Now()}
+func followCutoff(ctx context.Context, from Store, reservedHosts []string) *cutoff {
+	c := &cutoff{reservedHosts: reservedHosts, contactAt: time.Now()}
 	go func() {
 		for ctx.Err() == nil {
 			began := time.Now()
@@ -92,12 +97,15 @@ func (c *cutoff) learn(leases map[string]store.Copy) {
 		if stored.Revision == c.revisions[name] {
 			continue
 		}
-		identity, renewedAt := readLease(stored.Value)
+		identity, host, renewedAt := readLease(stored.Value)
 		if c.revisions == nil {
 			c.live = time.Since(renewedAt) < recentRenewal || c.live
 			continue
 		}
 		c.live = true
+		if identity != "" && slices.Contains(c.reservedHosts, host) { // if it is encrypted, the settings have changed in a way that binds the gateway too
+			continue
+		}
 		if c.readAt.After(c.contactAt) { // or else the write may have come before the contact
 			c.unheard.addWrite(leaseHolder{name, identity})
 		}
@@ -109,13 +117,13 @@ func (c *cutoff) learn(leases map[string]store.Copy) {
 }
 
 // readLease returns zero values for a Lease that is encrypted.
-func readLease(value []byte) (identity string, renewedAt time.Time) {
+func readLease(value []byte) (identity, host string, renewedAt time.Time) {
 	var lease coordination.Lease
 	_, _, err := scheme.Codecs.UniversalDeserializer().Decode(value, nil, &lease)
 	if err != nil || lease.Spec.HolderIdentity == nil || lease.Spec.RenewTime == nil {
-		return "", time.Time{}
+		return "", "", time.Time{}
 	}
-	return *lease.Spec.HolderIdentity, lease.Spec.RenewTime.Time
+	return *lease.Spec.HolderIdentity, lease.Labels[core.LabelHostname], lease.Spec.RenewTime.Time
 }
 
 // addWrite counts the time since the same process last wrote. So one that dies as it starts has done no work.

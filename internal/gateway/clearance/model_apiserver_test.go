@@ -92,8 +92,8 @@ func (a *modelAPIServer) keepLease() {
 	}
 	a.renewedAt = time.Now()
 	_, flaw, starts := a.state()
-	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "spec": {"holderIdentity": "%d", "renewTime": %q}}`,
-		starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
+	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"labels": {"kubernetes.io/hostname": %q}},
+		"spec": {"holderIdentity": "%d", "renewTime": %q}}`, a.name, starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
 	if flaw == encrypts {
 		value = []byte("k8s:enc:aesgcm:v1:a:")
 	}

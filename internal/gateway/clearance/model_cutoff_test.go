@@ -12,6 +12,8 @@ import (
 // The manual's time for which renewals go on beside an apiserver that the gateway cannot examine.
 const renewalTime = 10 * time.Minute
 
+const reservedHost = "reserved"
+
 // unheardTimes say what has truly happened since one of the gateway's apiservers was last ready.
 type unheardTimes struct {
 	away, ran      time.Duration // in all, and while any apiserver ran
@@ -136,6 +138,27 @@ func TestAnAPIServerIsTakenToRunIfTheStoreCannotShowItsLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAReservedAPIServerStopsWritesOnlyIfItEncryptsLeases(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := silenceAll(t, func(*modelStore) {})
+		reserved := &modelAPIServer{name: reservedHost, store: w.store, condition: well}
+		runFor := func(span time.Duration) {
+			for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
+				reserved.keepLease()
+			}
+		}
+		runFor(renewalTime + time.Minute)
+		if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
+			t.Fatal("a write has stopped")
+		}
+		w.setFlaw(reserved, encrypts, 0)
+		runFor(settingTime)
+		if w.clearance.InForce(UpdateLease) {
+			t.Error("renewals go on in plain text")
+		}
+	})
 }
 
 func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {

@@ -86,7 +86,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func (w *world) startGateway() {
 	o := Options{
-		Settings: Settings{Resources: []Resource{Events, Leases}, Files: Files{None, None}},
+		Settings: Settings{Resources: []Resource{Events, Leases}, Files: Files{None, None}, ReservedHosts: []string{reservedHost}},
 		Store:    w.store, Probe: probeModel, Refusal: func(Resource) error { return nil }, Log: slog.New(slog.DiscardHandler),
 	}
 	for _, a := range w.apiservers {
