@@ -28,6 +28,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [nodes-with-pods-timed](nodes-with-pods-timed.md): f84e26c8, split etcd and the newer gateway carried nodes with pods.
 - [calling-as-an-apiserver](calling-as-an-apiserver.md): The store's drill got clientv3, an apiserver's bounds, and packet loss.
 - [where-six-cores-go](where-six-cores-go.md): Under stock clients the flood gets a third of the drill's figure, since Leases and pods take the cores.
+- [where-the-time-goes](where-the-time-goes.md): 60,000 nodes with 3 million watches on 56 machines, and what each kind of machine did or waited for.
 
 ## The gateway
 
@@ -51,6 +52,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-full-gateway](a-full-gateway.md): A watch counts as what it costs, and gateways send their excess to each other.
 - [crashing-pods-statuses](crashing-pods-statuses.md): A crash loop's repeats are refused at once while other statuses wait.
 - [lists-by-cost](lists-by-cost.md): Wide reads take turns, by what their like have cost and by who asks.
+- [statuses-by-workload](statuses-by-workload.md): A workload that floods gets a few seats for its pods' statuses, and the rest are refused.
+- [served-watches](served-watches.md): A watch is relayed and then taken over, so no right is remembered.
+- [routers-beside-the-gateways](routers-beside-the-gateways.md): A gateway prefers the routers on its own machine.
+- [upgrades-of-kubernetes](upgrades-of-kubernetes.md): Which releases pass, the probe as a node, and the newest libraries in CI.
 - [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
 
 ## etcd's API
@@ -166,7 +171,9 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [where-a-flood-waits](where-a-flood-waits.md): A flood waits for cores at each step, and the one placement that sped it up broke the lease gate.
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
-- [gets-by-key](gets-by-key.md): Gets that settle only their key were tried in four forms, none of which has landed yet.
+- [gets-by-key](gets-by-key.md): A get settles only its key, so that it waits for no other client.
+- [small-reads-beside-wide-ones](small-reads-beside-wide-ones.md): A lookup waited behind wide lists in two places.
+- [swaps-on-a-full-link](swaps-on-a-full-link.md): A full link was taken for a slow disk, and the credit grew.
 
 ## Scale
 
