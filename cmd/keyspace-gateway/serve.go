@@ -99,12 +99,15 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	// A signal to the whole group comes a second time from the parent, and must not cut the shutdown short.
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 
-	listener, err := net.Listen("tcp", o.listen)
-	if err != nil {
-		return err
+	var address net.Addr
+	listen := func() (net.Listener, error) {
+		listener, err := net.Listen("tcp", o.listen)
+		if err == nil {
+			address = listener.Addr()
+		}
+		return listener, err
 	}
-	defer listener.Close()
-	g, err := gateway.Start(listener, o.Options)
+	g, err := gateway.Start(listen, o.Options)
 	if err != nil {
 		return err
 	}
@@ -119,7 +122,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		}
 		defer server.Close()
 	}
-	o.Log.Info("serving", "address", listener.Addr(), "pid", os.Getpid())
+	o.Log.Info("serving", "address", address, "pid", os.Getpid())
 	<-cmd.Context().Done()
 	g.Shutdown()
 	return nil

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -186,4 +188,22 @@ func TestEveryRenewalEndsWhenTheOnlyAPIServerFreezes(t *testing.T) {
 		defer a.frozen.Unlock()
 		(<-renewal).want(t, 504)
 	})
+}
+
+// A node that connected sooner would wait in the listener's queue, though another gateway could serve it.
+func TestAGatewayListensOnlyOnceItCanServe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	a := r.apiserver(nil)
+	r.options.APIServers = []string{a.URL}
+	taken := errors.New("the port is taken")
+	_, err := Start(func() (net.Listener, error) {
+		if a.connections.Load() == 0 {
+			t.Error("it listens before it has asked an apiserver")
+		}
+		return nil, taken
+	}, r.options)
+	if !errors.Is(err, taken) {
+		t.Errorf("it ended with %v", err)
+	}
 }

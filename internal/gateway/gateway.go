@@ -21,6 +21,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -75,8 +76,9 @@ type Gateway struct {
 	stop        context.CancelFunc // what runs in the background
 }
 
-// Start serves a listener until Shutdown.
-func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
+// Start serves until Shutdown. It listens only once it has asked the apiservers and the store what it needs, which can take seconds.
+// Until then a caller is refused, and so goes to another gateway at once.
+func Start(listen func() (net.Listener, error), o Options) (_ *Gateway, err error) {
 	credentials, err := o.Files.Read()
 	if err != nil {
 		return nil, err
@@ -110,12 +112,16 @@ func Start(listener net.Listener, o Options) (_ *Gateway, err error) {
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
 	g.handler.served = served.Start(ctx, served.Options{APIServers: g.apiservers, Room: g.handler.room, Bytes: o.Memory / 16, Log: o.Log})
+	listener, err := listen()
+	if err != nil {
+		return nil, err
+	}
 	g.front, err = front.Serve(ctx, listener, front.Options{
 		Handler: g.handler, Take: g.handler.take, Credentials: g.credentials.Load, TLS: o.TLS, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),
 	})
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, listener.Close())
 	}
 	if writer != nil {
 		go g.handler.directEvents.FollowLag(ctx, func() time.Duration { return max(g.front.Loops.Lag(), writer.EventLag()) })

@@ -116,7 +116,7 @@ func (r *rig) start(apiservers ...*apiserver) *rig {
 		r.options.APIServers = append(r.options.APIServers, a.URL)
 	}
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	r.address, r.Gateway = listener.Addr().String(), must(Start(listener, r.options))
+	r.address, r.Gateway = listener.Addr().String(), must(Start(func() (net.Listener, error) { return listener, nil }, r.options))
 	r.t.Cleanup(func() {
 		r.front.Shutdown(r.t.Context())
 		r.stop()
