@@ -44,6 +44,7 @@ func TestGateway(t *testing.T) {
 
 	t.Run("KubectlIsTheSameUser", g.kubectlIsTheSameUser)
 	t.Run("ForgedHeaders", g.forgedHeaders)
+	t.Run("TopAndCap", g.topAndCap)
 	t.Run("Streams", g.streams)
 	t.Run("VanishesBehindHAProxy", g.vanishesBehindHAProxy)
 	t.Run("Faults", g.faults)
