@@ -131,7 +131,22 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 func (in *intake) nameKeys(c *shardapi.Command) {
 	if c.Op == shardapi.OpPut || c.Op == shardapi.OpTxn || c.Op == shardapi.OpDeleteRange && in.request.Parse(c.Op, c.Body) == nil {
 		in.received.NameKeys(&in.request)
+	} else if decidesIntent(c) {
+		in.received.NameKeys(new(etcdwire.Request))
 	}
+}
+
+// decidesIntent reports whether a command ends a lease only if that still has an intent. Gets of its keys wait for the intent, and need not overtake it.
+func decidesIntent(c *shardapi.Command) bool {
+	switch c.Op {
+	case shardapi.OpLeaseRevoke:
+		intent, _ := etcdwire.Int(c.Body, shardapi.IntentField)
+		return intent != 0 && uint64(intent) != shardapi.NoParts
+	case shardapi.OpPartEnd:
+		change, err := shardapi.ParsePartChange(c.Body)
+		return err == nil && change.Replaces != 0 && change.Replaces != shardapi.NoParts
+	}
+	return false
 }
 
 func (in *intake) takeHold(payload []byte) error {
