@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -42,6 +43,8 @@ type statusQueue struct {
 	client coreclient.PodsGetter
 	notes  *notebook
 	wake   chan struct{}
+	// firstRepair is at random, since real kubelets have not all started within a few seconds.
+	firstRepair time.Duration
 
 	mu   sync.Mutex
 	pods map[ObjectName]*podStatus
@@ -65,7 +68,7 @@ type statusChange struct {
 }
 
 func newStatusQueue(client coreclient.PodsGetter, notes *notebook) *statusQueue {
-	return &statusQueue{client: client, notes: notes, wake: make(chan struct{}, 1), pods: map[ObjectName]*podStatus{}}
+	return &statusQueue{client: client, notes: notes, firstRepair: 1 + rand.N(repairEvery), wake: make(chan struct{}, 1), pods: map[ObjectName]*podStatus{}}
 }
 
 func (s *podStatus) learn(pod *corev1.Pod) {
@@ -122,7 +125,7 @@ func (q *statusQueue) set(name ObjectName, c container, flow string) {
 
 // run sends until ctx ends. After a failure it goes on to the next pod.
 func (q *statusQueue) run(ctx context.Context) {
-	repairs := time.NewTicker(repairEvery)
+	repairs := time.NewTicker(q.firstRepair)
 	defer repairs.Stop()
 	for {
 		repair := false
@@ -132,6 +135,7 @@ func (q *statusQueue) run(ctx context.Context) {
 		case <-q.wake:
 		case <-repairs.C:
 			repair = true
+			repairs.Reset(repairEvery)
 		}
 		for _, update := range q.due(repair) {
 			err := q.send(ctx, update)

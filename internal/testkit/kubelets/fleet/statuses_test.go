@@ -57,6 +57,7 @@ func startStatusQueue(t *testing.T) (*statusQueue, *onePod) {
 		Spec:       corev1.PodSpec{Containers: []corev1.Container{{Name: "server"}}},
 	}}
 	q := newStatusQueue(server, new(notebook))
+	q.firstRepair = repairEvery
 	q.see(server.pod.DeepCopy())
 	go q.run(t.Context())
 	return q, server
