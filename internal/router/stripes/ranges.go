@@ -32,7 +32,7 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 	}
 	op := request.Ops[0]
 	if op.Revision > 0 {
-		return c.readAt(ctx, q, op)
+		return c.readPast(ctx, q, op)
 	}
 	for {
 		now := c.presentOf(ctx, q, op)
@@ -50,6 +50,35 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 		q.MinRevision = max(q.MinRevision, compacted.Int())
 		pause.For(ctx, retryPause) // if ctx has ended, the next read says so
 	}
+}
+
+// readPast reads at the revision that the caller names, as each later page of a list does. If it is linearizable, one round
+// usually shows that the revision exists and is not compacted. Otherwise each stripe confirms its quorum, and asks the ordering group.
+func (c *Client) readPast(ctx context.Context, q shardclient.Read, op etcdwire.Op) shardapi.Reply {
+	if !q.Linearizable || q.Op == shardapi.OpMoveRange {
+		return c.readAt(ctx, q, op)
+	}
+	s := c.NextRound().settle(ctx)
+	if s.code != shardapi.OK {
+		return shardapi.Reply{Code: s.code}
+	}
+	if op.Revision > s.Revision || op.Revision < s.Compacted || !c.speaksForAll(&s.Frontier) {
+		return c.readAt(ctx, q, op)
+	}
+	reply := c.readAt(ctx, shardclient.Read{Op: q.Op, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
+	if reply.Code == shardapi.OK {
+		reply.Revision = s.Revision
+	}
+	return reply
+}
+
+func (c *Client) speaksForAll(f *shardapi.Frontier) bool {
+	for number := range c.stripes {
+		if !c.speaksFor(f, number) {
+			return false
+		}
+	}
+	return true
 }
 
 // presentOf is present for a range. If that has keys in doubt, their Revoke must be settled before the revision is chosen.

@@ -149,11 +149,8 @@ func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply
 // presentBy is given the read with which to ask the stripes, if it must.
 func (c *Client) presentBy(ctx context.Context, q shardclient.Read, op shardapi.Op, body []byte) shardapi.Reply {
 	if q.Linearizable {
-		s, enough := c.NextRound().settle(ctx), true
-		for number := 0; enough && s.code == shardapi.OK && number < len(c.stripes); number++ {
-			enough = c.speaksFor(&s.Frontier, number)
-		}
-		if enough {
+		s := c.NextRound().settle(ctx)
+		if s.code != shardapi.OK || c.speaksForAll(&s.Frontier) {
 			return shardapi.Reply{Code: s.code, Revision: s.Revision}
 		}
 	}
