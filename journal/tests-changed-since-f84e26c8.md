@@ -61,3 +61,20 @@ No existing test gained a skip, a replay or a longer limit. Two new ones skip th
 | `TestClearanceFollowsItsModel` | It allows and then demands a stop while an unheard apiserver runs | Justified by the fix of the open door |
 | `TestABulkReplicaShortensALongReplayUnasked`, and the marker on a tight disk | Markers became assertions. The first lengthens the replay three times, and no longer asks for a snapshot | Justified. The second's new form was not read |
 | `TestAQuietTenantPassesCallersThatRetryAtOnce` | | Run 13 times on three cores, with the race detector in the client. All passed |
+
+## Later changes, from f6f1f2fb to bb253882
+
+Every test file that lost a line was read. None gained a skip, a replay or a retry.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The fault tests' `checkSettled`, the simulation's reads, and three tests of what a read settles | A get settles only its own key | Justified by the narrower promise, and as strict under it. Lists still settle every key, range deletes and stripes are new cases, and the simulation has ten more sabotages |
+| The simulation's `openGaps` | It no longer cuts the log's last second | **A little narrower.** The product keeps 10 s unless its disk is crowded, so the scene asked for a leap that cannot happen. Other scenes still cut at random |
+| `TestLeapsOverChangesAmongAllFaults` | 150 seeds for 50 | Safety is checked on a superset. The demand to meet one rare event is easier, but its rate is unchanged: 53 and 54 seeds of 600 |
+| `TestManyReadsAddNoEntries` | A read may wait 7 ms, not 5 | It follows the new rule with the same slack. **The 2 ms are a real cost** to reads of a busy bulk shard |
+| `TestAnEntryThatTheFollowersCommitIsAppliedOnce` | It no longer wants a snapshot to be allowed at once | Justified. That was the bug, and a new test cuts the log and stands for election |
+| The tests of pods' statuses | A pod's GET is put off, never its PATCH | As strict for a workload that sends few statuses, and the limits on fairness stand. **The promise is narrower:** a workload that floods now waits with its deletions and its changes to unready too, and a good rollout of 1,000 pods may take 10 s longer |
+| Two tests of a hung webhook | Markers became assertions | Stricter |
+| Two tests of watches that move | Their mocks send real events | As strict, and the first now also forbids a break |
+| `TestOtherCallsWaitInTurn` | 20 users for one | As strict. One user's gets now meet an earlier gate, which has tests of its own |
+| `TestOnlyComparedAndAcceptedReleasesPass`, a header that is too long, and the storage suite | New rules, and a move | As strict. The suite calls the same cases |

@@ -69,3 +69,12 @@ The changes for tight disks, long replays and lists came last. They had only one
 | An unsure `create_revision` | Nine shapes of Txn, Proclaim and Resign. After a recovery, also of an unfinalized f84e26c8, and then after an update, a compaction, a restart, a second recovery, a restore, and a change to three stripes and back | All were refused. A pair of compares, "over r-1" and "under r+1", passes. It names no unsure revision, and no known client sends it |
 | A denial's wait | Just after a drop: a kill of the replicas, a kill of every process but the supervisors, a full restart, and one beside a machine whose supervisor was frozen, so that its old replica had not seen the drop | `apply` returned 22 s or more after the drop, each time |
 | A machine that returns during a recovery | 18 returns at random moments under a writer, during changes from 1 to 2, 2 to 3 and 2 to 1 stripes. Six came within 1.5 s after the log was forced | None of 1,964 acknowledged writes was lost, and the shard became ready. If the machine was back within the command's wait, nothing was forced. In three such runs the command exited 1, since it looked for the old stripes, though the shard served |
+
+## Gets by key, and stripes that push
+
+The checker was narrowed to the new promise: a get settles its own key, and any other read settles all. Its impatient callers gave up puts, swaps and range deletes at random moments, and at once read that key or a bare prefix through any router.
+From b3263e05 to 27c83647 there were ten runs, with 317,609 calls, 363 faults, 21,178 writes applied in doubt, and 5,902 watches with 705,978 events.
+They covered plain and striped shards, eleven routers, changes of stripes, a mix with f84e26c8, and its upgrade through `finalize`. **No promise was broken.**
+
+The first run had one delete that no call explained. The checker then matched each delete to the call in doubt that had ended last, which can take a later delete's only candidate. It now takes the one that ended first.
+That record was not kept, so the cause is inferred. The nine later runs, two of them with the same flags, had none.
