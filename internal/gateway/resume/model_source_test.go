@@ -82,7 +82,7 @@ type source struct {
 type call struct {
 	query       url.Values
 	began       time.Time // or zero
-	heard       time.Time
+	sent, heard time.Time
 	interrupted bool
 	credit      int
 	sentUpTo    int
@@ -124,7 +124,7 @@ func (s *source) ask(uri string, longestHistory bool) {
 		}
 	}
 	parsed, _ := url.Parse(uri)
-	s.call = &call{query: parsed.Query(), credit: windowBytes, heard: time.Now(), interrupted: s.stopped}
+	s.call = &call{query: parsed.Query(), credit: windowBytes, sent: time.Now(), heard: time.Now(), interrupted: s.stopped}
 }
 
 func (s *source) withCall(change func(*call)) {

@@ -196,6 +196,13 @@ func (r *caller) tick(changes, reads bool) {
 	if r.call != nil && !r.call.began.IsZero() && !r.call.interrupted && time.Since(r.call.began) > 5*time.Second {
 		r.lastSteady = time.Now()
 	}
+	if r.call != nil && r.timeout > 0 {
+		seconds, _ := strconv.Atoi(r.call.query.Get("timeoutSeconds"))
+		late := r.call.sent.Add(time.Duration(seconds) * time.Second).Sub(r.began.Add(r.timeout))
+		if late.Abs() > time.Second+stepTime {
+			r.t.Errorf("a request asks to end %v after the caller's timeout", late)
+		}
+	}
 	for range 3 {
 		r.step()
 	}
@@ -220,6 +227,7 @@ func play(t *testing.T, seed uint64) (cause string, requests int) {
 	}
 	r := newCaller(t, c)
 	r.step()
+	c.servers[r.at].dead = c.random.IntN(6) == 0 // before the first event
 	faultEvery, reads := 2+c.random.IntN(60), true
 	for step := 0; step < 1500 && r.ended.IsZero() && !t.Failed(); step++ {
 		if c.random.IntN(faultEvery) == 0 && step < 700 {

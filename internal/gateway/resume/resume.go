@@ -252,9 +252,9 @@ func (w *Watch) ended(err error) {
 		w.finish(w.expiry, nil)
 	case resumable && (!timedOut || w.expiry != nil):
 		w.resume(timeout)
-	case !w.following, err == nil && !w.answer.dropped:
+	case !w.following, err == nil && !w.answer.dropped && (w.answer.flowing || timedOut):
 		w.finish(unfinished, err)
-	default:
+	default: // it ends, but not so soon that an informer which has had no event would list again
 		w.wait(func() { time.AfterFunc(time.Until(w.began.Add(apicall.ShortestWatch)), w.Cancel) })
 	}
 }
