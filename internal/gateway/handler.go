@@ -33,7 +33,7 @@ const (
 var (
 	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 128, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Statuses may delay Leases more than Events may, so Events give way first.
-	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
+	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, AllowedPart: 0.5, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
 	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, OnlyFloods: true, LeaseAllowance: 10 * time.Millisecond, Patience: 5 * time.Second}

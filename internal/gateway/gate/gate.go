@@ -25,6 +25,8 @@ type Policy struct {
 	MostOverdue int
 	// Allowance is how much the gate's requests may slow each other down.
 	Allowance time.Duration
+	// AllowedPart raises that to a part of their time in calm. A slow store is uneven by more than a fixed Allowance, and fewer seats would not mend that.
+	AllowedPart float64
 	// LeaseAllowance is how much they may add to the time in which nine in ten Leases are written.
 	LeaseAllowance time.Duration
 	// OnlyFloods keeps the gate open except while its requests add LeaseAllowance to the time of most Leases. Allowance then has no effect.

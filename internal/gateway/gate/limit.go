@@ -48,7 +48,7 @@ func newLimit(p Policy) limit {
 	l := limit{
 		seats: 2 * float64(p.LeastSeats), least: p.LeastSeats,
 		leases: gauge{quantile: 0.9, allowance: p.LeaseAllowance},
-		own:    gauge{quantile: 0.5, allowance: p.Allowance},
+		own:    gauge{quantile: 0.5, allowance: p.Allowance, allowedPart: p.AllowedPart},
 	}
 	if p.OnlyFloods {
 		l.seats, l.leases.quantile, l.onlyFloods, l.lifted = mostSeats, 0.5, true, true
@@ -94,8 +94,9 @@ func (l *limit) beginRound(now time.Duration) {
 
 // A gauge tells how much longer requests take than they do while the gate is calm, which is its base.
 type gauge struct {
-	quantile  float64
-	allowance time.Duration
+	quantile    float64
+	allowance   time.Duration
+	allowedPart float64 // of the base, if that is more
 
 	times, calmTimes []time.Duration // that have not been read
 	base, unevenness time.Duration   // the mean of the calm readings, and of their distances from it
@@ -137,7 +138,7 @@ func (g *gauge) read(now time.Duration) (strain float64) {
 	}
 	typical := g.typical(&g.times)
 	g.base, g.unevenness = min(g.base, 3*typical), min(g.unevenness, typical) // after a long stall
-	allowance := max(g.allowance, min(max(g.base/4, 2*g.unevenness), mostAllowance))
+	allowance := max(g.allowance, time.Duration(g.allowedPart*float64(g.base)), min(max(g.base/4, 2*g.unevenness), mostAllowance))
 	g.readAt, g.strain = now, max(float64(typical-g.base)/float64(allowance), 0)
 	return g.strain
 }

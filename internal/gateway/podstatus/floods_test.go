@@ -151,3 +151,22 @@ func TestPodsThatAreReadyBetweenCrashesDelayNoOthers(t *testing.T) {
 		}
 	})
 }
+
+// More seats add nothing to a wait for the store, so they must not be taken away for it.
+func TestASlowAndUnevenStoreLeavesTheAPIServersBusy(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		for _, slow := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+			m := newModel(seed, 10*modelNodes, 2*modelCores)
+			m.every(time.Second/2, func() { m.storeTime = slow/2 + m.upTo(slow) })
+			for _, n := range m.nodes {
+				n.add("shop", "bad", unready).crashEvery(crashPeriod)
+			}
+			m.run(30 * time.Second)
+			used := m.busy(func() { m.run(30 * time.Second) })
+			t.Logf("with a store that takes %v, the apiservers were %.0f%% used", slow, 100*used)
+			if used < 0.6 {
+				t.Error("that is wasteful")
+			}
+		}
+	})
+}

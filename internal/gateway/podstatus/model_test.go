@@ -15,13 +15,14 @@ type model struct {
 	agenda agenda
 	steps  int
 
-	turns    *Turns
-	forward  bool            // the gateway judges nothing
-	cores    []time.Duration // when each of the apiservers' is free
-	worked   time.Duration
-	noProbes bool   // so crashing pods are ready whenever they run
-	hung     string // a namespace whose webhook hangs
-	nodes    []*modelNode
+	turns     *Turns
+	forward   bool            // the gateway judges nothing
+	cores     []time.Duration // when each of the apiservers' is free
+	storeTime time.Duration   // for which each request then waits, on average
+	worked    time.Duration
+	noProbes  bool   // so crashing pods are ready whenever they run
+	hung      string // a namespace whose webhook hangs
+	nodes     []*modelNode
 
 	delays  map[string][]time.Duration // by namespace, from each change until it or a later one is stored
 	refused map[string]int
@@ -30,14 +31,14 @@ type model struct {
 // What the apiservers' cores take, roughly, with pods of 9 KB. The model's pods have one container and a readiness probe.
 const (
 	getCost, patchCost, deleteCost = 2 * time.Millisecond, 12 * time.Millisecond, 6 * time.Millisecond
-	storeTime, webhookTimeout      = 4 * time.Millisecond, 10 * time.Second
+	webhookTimeout                 = 10 * time.Second
 	// A kubelet makes 50 calls a second with a burst of 100, and tries all its unsent statuses every 10 s.
 	callEvery, callBurst, repairEvery = 20 * time.Millisecond, 100, 10 * time.Second
 )
 
 func newModel(seed uint64, nodes, cores int) *model {
 	m := &model{
-		dice: rand.New(rand.NewPCG(seed, 0)), turns: NewTurns(start), cores: make([]time.Duration, cores),
+		dice: rand.New(rand.NewPCG(seed, 0)), turns: NewTurns(start), cores: make([]time.Duration, cores), storeTime: 4 * time.Millisecond,
 		delays: map[string][]time.Duration{}, refused: map[string]int{},
 	}
 	m.every(TickEvery, func() { m.turns.Tick(m.clock()) })
@@ -110,7 +111,7 @@ func (m *model) work(cost time.Duration, then func()) {
 	cost = cost/2 + m.upTo(cost)
 	core := slices.Index(m.cores, slices.Min(m.cores))
 	m.cores[core], m.worked = max(m.cores[core], m.now)+cost, m.worked+cost
-	m.after(m.cores[core]-m.now+storeTime, then)
+	m.after(m.cores[core]-m.now+m.storeTime/2+m.upTo(m.storeTime), then)
 }
 
 func (m *model) p99(namespace string) time.Duration {

@@ -27,11 +27,11 @@ const (
 	// So the last free seats go to the pods that have waited longest, and not to the nodes that try most often.
 	leastPart, halfShareAfter = 0.25, 10 * time.Second
 	// It has none while others are put off, until its pod has had no turn for this long.
-	yieldsFor = 30 * time.Second
+	yieldsFor = time.Minute
 )
 
 // The allowance leaves the apiservers just busy, so that the controllers, which go to them directly, find short queues.
-var pace = gate.Policy{LeastSeats: 4, Allowance: 30 * time.Millisecond, LeaseAllowance: 20 * time.Millisecond}
+var pace = gate.Policy{LeastSeats: 4, Allowance: 30 * time.Millisecond, AllowedPart: 0.5, LeaseAllowance: 20 * time.Millisecond}
 
 // A flow is one workload's pods in one stage, or one namespace's.
 type flow struct {
@@ -79,7 +79,8 @@ type seats struct {
 	queue     []*Seat        // the oldest first
 	holds     recent[uint64] // by node, in seconds
 	short     time.Time      // when a status last found no seat
-	refused   time.Time      // the last status that would have waited
+	refused   time.Time      // when the queue last refused one
+	putOff    time.Time      // when it did, or one that may wait was refused for its node's sake
 
 	due []*Seat // whose verdicts are to be given once the lock is free
 }
@@ -121,7 +122,7 @@ func (s *seats) sparesNode(now time.Time, seat *Seat) bool {
 // takeSpare seats a status that must not wait, or refuses it. Its pod has had no turn for the given time. Its verdict is then due.
 func (s *seats) takeSpare(now time.Time, seat *Seat, unserved time.Duration) {
 	s.due = append(s.due, seat)
-	if unserved < yieldsFor && now.Sub(s.refused) < floodLasts || s.sparesNode(now, seat) {
+	if unserved < yieldsFor && now.Sub(s.putOff) < floodLasts || s.sparesNode(now, seat) {
 		return
 	}
 	part := max(float64(unserved)/float64(unserved+halfShareAfter), leastPart)
@@ -136,7 +137,7 @@ func (s *seats) takeSpare(now time.Time, seat *Seat, unserved time.Duration) {
 func (s *seats) request(now time.Time, seat *Seat) {
 	own, most := s.shareOf(seat.flow), s.pacer.Seats(now)
 	if s.sparesNode(now, seat) {
-		s.due = append(s.due, seat)
+		s.due, s.putOff = append(s.due, seat), now
 		return
 	}
 	if own.waiting == 0 && s.load(seat, own) < float64(most) {
@@ -156,7 +157,7 @@ func (s *seats) request(now time.Time, seat *Seat) {
 }
 
 func (s *seats) refuse(now time.Time, seat *Seat) {
-	seat.state, s.shareOf(seat.flow).refused, s.refused = left, now, now
+	seat.state, s.shareOf(seat.flow).refused, s.refused, s.putOff = left, now, now, now
 	s.due = append(s.due, seat)
 }
 
