@@ -73,7 +73,9 @@ func (t *Turns) unlock(now time.Time) {
 	t.seats.due = nil
 	t.mu.Unlock()
 	for _, seat := range granted {
-		seat.verdict(seat, true)
+		verdict := seat.verdict
+		seat.verdict = nil // or a seat that no PATCH claims would keep its request in memory
+		verdict(seat, true)
 	}
 	for _, seat := range refused {
 		seat.verdict(nil, false)
