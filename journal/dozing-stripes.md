@@ -36,3 +36,19 @@ In the first row, a stripe's replica went from 8.8 thousandths of a core to 2.3.
 - A stripe doubted the ordering leader in the same way, and stayed connected to that group's followers. Ending that took the first row from 0.27 cores to 0.19.
 
 The simulation saw none of these, since it has its own timers. It does rouse each replica, pause the leader and begin faults in a doze, and 500 seeds of each pass.
+
+## On a disk that is not ample
+
+Later, 48 idle stripes were found to take 30 millicores each. Four and eight took about 5 for their three replicas, so the doze worked. Twenty took 24, and their leaders said that they dozed.
+
+We first suspected that `status`, or the routers, kept waking them. An execution trace showed every replica waking each 100 ms, and a commit each 300. Twenty stripes' replicas on one disk leave none of them ample room,
+and a replica then looks at its disk ten times a second, tells its peers, and sends its digest. Each look also gave the leader the chance to probe.
+
+A dozing group writes nothing, so it now looks once a second, and at once when it wakes. This is `keyspace up` with 20 stripes and four routers, in millicores, over eleven and five spans of 5 s in one run each:
+
+| | The stripes' replicas | The ordering group | Routers |
+|---|--:|--:|--:|
+| Before | 441 to 576 | 104 to 139 | 76 to 111 |
+| After | 106 to 126 | 63 to 67 | 93 to 98 |
+
+So a stripe's three replicas take 5.7, and its share of the ordering group about 2 more. What is left is about 35 wake-ups a second in each replica, at 45 µs each, for one heartbeat, probe, digest and ping on each connection.

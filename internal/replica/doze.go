@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -12,13 +14,30 @@ import (
 type doze struct {
 	on, used atomic.Bool // used, since the last tick
 	endedAt  atomic.Int64
+	ended    chan struct{} // signalled at that time
 }
 
 func (d *doze) set(on bool, now time.Duration) {
 	if !on && d.on.Load() {
 		d.endedAt.Store(int64(now))
+		defer signal(d.ended)
 	}
 	d.on.Store(on)
+}
+
+// awaitUpkeep returns when the disk should next be looked at, or reports false once ctx has ended. A disk that
+// is short of room needs that often, but not while the group dozes and so writes nothing. The end of a doze brings a look at once.
+func (d *doze) awaitUpkeep(ctx context.Context, diskIsShort bool) bool {
+	every := diskCheckEvery
+	if diskIsShort && !d.on.Load() {
+		every = shortCheckEvery
+	}
+	select {
+	case <-time.After(pause.ToBeat(every)):
+	case <-d.ended:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }
 
 // rouse precedes each request of a router, and each order.
