@@ -51,4 +51,5 @@ A dozing group writes nothing, so it now looks once a second, and at once when i
 | Before | 441 to 576 | 104 to 139 | 76 to 111 |
 | After | 106 to 126 | 63 to 67 | 93 to 98 |
 
+The second row was timed before the look at waking was added, which an idle stripe never takes.
 So a stripe's three replicas take 5.7, and its share of the ordering group about 2 more. What is left is about 35 wake-ups a second in each replica, at 45 µs each, for one heartbeat, probe, digest and ping on each connection.

@@ -15,6 +15,7 @@ A watch is level if it has had the feed's last event, or a notice since. One tha
 The notice comes from the same step as every other, and so names the watcher's own cursor.
 
 **The price.** A feed has only the ranges that its router's watchers want, so a write elsewhere looks like a gap. A lone watch of a prefix on a busy striped shard can get 500 notices a second.
+A test with stock clientv3 shows the notice. The GET has not been timed again with 1.38's cache.
 Conflicts still name the revision that they used up, which six cases of 1.38's storage suite notice.
 
 ## A dead stripe
