@@ -1,7 +1,7 @@
 # Routers beside the gateways
 
 **Problem.** A gateway spread its direct writes over every router of the shard, and the manual puts those on the apiservers' machines. So a renewal that needs no apiserver still needed a core beside one.
-[At full size](where-the-time-goes.md), some task on those machines was waiting for a core 46% of the time. Each gateway also had 32 connections for its 10,000 Events a second, so few calls shared a packet: it sent five packets for each Event.
+[At full size](where-the-time-goes.md), some task on those machines was waiting for a core 46% of the time. Each gateway also had 32 connections for its 10,000 Events a second, so few calls shared a packet: it sent nearly six packets for each Event.
 
 | Option | For | Against |
 |---|---|---|

@@ -67,3 +67,38 @@ The rehearsal had shown one more thing. With 150,000 watches at one apiserver, 7
 
 Watches are now [served by the gateways](served-watches.md), a [get settles only its key](gets-by-key.md), gateways have [routers of their own](routers-beside-the-gateways.md), and the control plane has an apiserver to itself.
 With the apiservers relieved, what gives way next, on the same 56 machines? And does the cluster ride out the loss of an apiserver and of a gateway's machine?
+
+## Second run: 4e81691b, with 45,000 nodes
+
+**No node was marked, every stored Event was delivered, and every rollout was undone,** though an apiserver was killed and a gateway's machine cut off 87 s into the flood. No answer was wrong, and no renewal failed.
+
+Two things spoil it as a measurement:
+
+- Five of the twenty parts ended while they registered, each at one lost answer from a starved apiserver. A kubelet would have tried again, and the drill's nodes now do. The other fifteen played on, with 2.2 million watches.
+- The hosts withheld 35% of the stores' time and 28% of the gateways', up to 67% from one machine. They withheld as much before the flood, when those machines used a fifth of their cores. So its times are mostly the hosts'.
+
+| Phase | The limit | Half the parts | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Register | 20 s | 92 s | 128 s | 137 s | Not traced. The five that ended are left out |
+| Start 45,000 pods, counted from the first registration | 48 s | 346 s | 366 s | 374 s | One controller manager, as before |
+| Undo 4,500 pods | 47 s | 83 s | 94 s | 99 s | The parts shared one scheduler's queue |
+
+| In the flood | Typical | Slowest 1% |
+|---|--:|--:|
+| A renewal | 65 to 217 ms | 1,901 ms |
+| An Event | 143 ms | 1,008 ms |
+| Events a second, before the faults, of about 125,000 offered | 101,000 stored and delivered | |
+| A healthy pod's status | 399 ms | 2,294 ms |
+| Status patches a second | 911 | |
+
+| Share of the time before the faults, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 46 | 15 | 0 | 14 | 26 | Each held 3,800 watches. At rest all sixteen took 12 cores. In the flood a quarter of their CPU still collected garbage |
+| Gateways, with routers | 20 | 25 | 0 | 28 | 28 | The store. They sent 4.4 packets for each Event |
+| Stores | 14 | 22 | 5 | 35 | 23 | Their hosts. A commit of Leases took 64 ms, where it had taken 6 |
+| Nodes | 31 | 21 | 0 | 11 | 38 | Answers. Five machines were unused |
+
+- **The lost gateway's 125,000 watches all listed again,** since client-go does that after a failed ping. Its nodes' renewals took 14 to 20 s, of which 16 are the kubelet's wait for that ping.
+- **An unrelated Deployment took 35 s, and up to 86.** Its pods' statuses took 0.5 s at the median, so I suppose that it waited behind the rollout's pods in the controller manager and the scheduler, which no gateway can help.
+- **The routers beside the gateways saved fewer packets than I had hoped:** 4.4 for each Event, where it had been 5.8. Most are the nodes' own.
+- One gateway sent 10,266 connections away while it held 7,800. The emptiest gateway was one that the balancer never chose, so the others went on trying to fill it. That is fixed.
