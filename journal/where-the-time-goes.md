@@ -102,3 +102,8 @@ Two things spoil it as a measurement:
 - **An unrelated Deployment took 35 s, and up to 86.** Its pods' statuses took 0.5 s at the median, so I suppose that it waited behind the rollout's pods in the controller manager and the scheduler, which no gateway can help.
 - **The routers beside the gateways saved fewer packets than I had hoped:** 4.4 for each Event, where it had been 5.8. Most are the nodes' own.
 - One gateway sent 10,266 connections away while it held 7,800. The emptiest gateway was one that the balancer never chose, so the others went on trying to fill it. That is fixed.
+
+## A smaller question
+
+Neither run says how quick a renewal is on sound machines beside 150,000 Events a second, nor what the routers beside the gateways gain by themselves. That needs the 60,000 nodes and their flood, but no pods:
+6 stores, 4 apiservers, 12 gateways and 14 machines of nodes. A few more are started, and those whose hosts withhold most in a short test are left out.
