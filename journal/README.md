@@ -54,6 +54,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [lists-by-cost](lists-by-cost.md): Wide reads take turns, by what their like have cost and by who asks.
 - [statuses-by-workload](statuses-by-workload.md): A workload that floods gets a few seats for its pods' statuses, and the rest are refused.
 - [served-watches](served-watches.md): A watch is relayed and then taken over, so no right is remembered.
+- [resumed-watches](resumed-watches.md): The gateway continues a watch at another apiserver, unseen by its caller.
+- [reads-beside-an-apiserver](reads-beside-an-apiserver.md): How served and resumed reads are compared with an apiserver's.
 - [routers-beside-the-gateways](routers-beside-the-gateways.md): A gateway prefers the routers on its own machine.
 - [upgrades-of-kubernetes](upgrades-of-kubernetes.md): Which releases pass, the probe as a node, and the newest libraries in CI.
 - [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
@@ -172,6 +174,9 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 - [gets-by-key](gets-by-key.md): A get settles only its key, so that it waits for no other client.
+- [pushing-changes](pushing-changes.md): Stripes and the ordering group push to routers, and polling was not what made pods late.
+- [revisions-with-no-event](revisions-with-no-event.md): Caches hear at once of a revision that a failed write has taken.
+- [gathering-ordinary-loads](gathering-ordinary-loads.md): Ordinary loads committed each write by itself.
 - [small-reads-beside-wide-ones](small-reads-beside-wide-ones.md): A lookup waited behind wide lists in two places.
 - [swaps-on-a-full-link](swaps-on-a-full-link.md): A full link was taken for a slow disk, and the credit grew.
 

@@ -13,4 +13,5 @@
 The gateway needs no flag: a connection whose two ends have the same address is local. It turns to other machines once the better local router has been silent for 100 ms.
 The 20 ms that it uses between routers would have sent half of a flood away, since a wide bulk shard commits only every 40 ms.
 
-Its gain alone was not measured. It first ran at full size together with served watches and gets by key.
+**Its gain by itself,** in [one run of each](where-the-time-goes.md#events-alone-98e26836) with 60,000 nodes: a renewal's mean at the gateway fell from 34 to 18 ms, and the gateway sent a third fewer bytes.
+The p99 did not fall, since it came from gateways whose hosts withheld their cores. The other run had only eight routers for each lane, on apiservers' machines that were a quarter idle.

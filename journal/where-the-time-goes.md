@@ -107,3 +107,33 @@ Two things spoil it as a measurement:
 
 Neither run says how quick a renewal is on sound machines beside 150,000 Events a second, nor what the routers beside the gateways gain by themselves. That needs the 60,000 nodes and their flood, but no pods:
 6 stores, 4 apiservers, 12 gateways and 14 machines of nodes. A few more are started, and those whose hosts withhold most in a short test are left out.
+
+## Events alone: 98e26836
+
+60,004 nodes without pods wrote for 45 s, with nobody watching the Events. The second run had the gateways' own routers killed, so that it used the eight of each lane beside the apiservers. Each is one run.
+Every renewal was stored, no node was marked, and no answer was wrong. The hosts of the 37 chosen machines had withheld under 5% in the test, and then withheld about 10% under load.
+
+| | The limit | With their own routers | Without |
+|---|--:|--:|--:|
+| Events stored a second | 150,000 | 147,600 | 146,500 |
+| A renewal at the gateway, mean | 5 ms; 7 without | **18 ms** | 34 ms |
+| A renewal at the node, typical | 7 ms; 9 without | **31 ms** | 48 ms |
+| Its slowest 1% | | 233 ms | 189 ms |
+| An Event at the node, typical | | 75 ms | 87 ms |
+| A gateway's packets and bytes outwards, a second | | 38,000 and 16 MB | 45,000 and 25 MB |
+
+| With their own routers, % | Computing | Sending | Disk | Withheld | Idle |
+|---|--:|--:|--:|--:|--:|
+| Stores | 13 | 20 | 7 | 4 | 56 |
+| Gateways, with routers | 21 | 27 | 0 | 11 | 41 |
+| Nodes | 35 | 29 | 0 | 10 | 26 |
+
+**The typical renewal waits, and the tail is three machines.**
+
+- Of a typical 31 ms, 6 are the commit, about 12 lie between the router and the commit, and 13 between the node and the gateway. Some task on the nodes' machines was waiting for a core 59% of the time. Once the flood had ended, a renewal took 11 ms.
+- On the five gateways whose hosts withheld least, 98.5 to 99.1% of renewals took under 25 ms at the gateway, and all but 0.1% under 50.
+- Three gateways lost 30 to 60% of their time to their hosts for some seconds. In those seconds up to a quarter of their renewals took over 100 ms. Hardly any other renewal did.
+  Such a gateway shed no Event. It slows Events only when its own loops lag, and they did not. I suppose that the queue was in its tunnel, which needs three quarters of a core, and has one thread.
+
+**What stands in the way.** A gateway cannot see a queue on its own link, so it lets Events fill it ahead of Leases. Renewals' own times would not do as the signal: when the lease shard is slow for another reason, every gateway would shed Events for nothing.
+The round trip of its nodes' connections would, and [fan-out](served-watches.md#fan-out-on-a-full-link) already reads that. It is the next thing to build. After it come the 12 ms between a router and the commit, and the 58 ms that an Event waits in six stripes' timers.
