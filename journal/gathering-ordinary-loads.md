@@ -69,6 +69,44 @@ Weighed, with estimates from the profiles:
 | Direct, synchronous writes for small entries | 4% | |
 | No second read after a short one | 2% | Go's poller forgets readiness between calls, so an arrival could be missed |
 
+## On a quiet machine
+
+The builds took turns, three times each, with floods of 10 s and seed 1. Figures are in the order of their runs, and no answer was wrong. Each run of `stock-ordinary` and `rollout` in the second sitting held the gate.
+
+| Second sitting: all that was kept | eaded514 | 2c095bb8 |
+|---|---|---|
+| `stock-ordinary`: the store's cores | 3.9, 3.8, 3.8 | 3.1, 3.3, 3.2 |
+| Of those: events; leases | 1.9; 1.2 to 1.3 | 1.4 to 1.5; 1.0 to 1.1 |
+| A get and swap's median, ms | 7.6, 6.8, 6.5 | 7.3, 8.9, 9.0 |
+| Lease p99, ms | 6.4, 5.2, 5.0 | 5.9, 6.2, 6.2 |
+| `rollout`: thousands stored and delivered a second | 132, 146, 125 | 150, 150, 143 |
+| p99 to write, ms | 420, 317, 383 | 270, 160, 487 |
+| p99 to deliver, ms | 1,114, 350, 774 | 598, 187, 2,023 |
+| µs for an event | 74, 65, 70 | 64, 61, 66 |
+| The generator's own p99 of lateness, ms | 116, 48, 90 | 53, 21, 124 |
+| Cores withheld | 0, 0.2, 1.6 | 0.1, 0, 1.0 |
+
+| First sitting: round 1, with `asked-commits.patch` | 5d4dfacb | With them |
+|---|---|---|
+| `stock-ordinary`: the store's cores | 4.1, 3.9, 3.8 | 3.0, 3.0, 3.0 |
+| `stock-six`: thousands stored a second, of 60 | 11, 32, 28 | 23, 35, 28 |
+| Lease p99, ms | **44, 12, 13** | **18, 15, 14** |
+| Cores withheld | 2.5, 0, 0 | 0.6, 0.4, 0.8 |
+
+So the ordinary load takes a sixth less, which is about three fifths of the 5.1 to 5.3 cores that etcd took on an earlier day. The first sitting's 3.0 suggests that the patch gains more on idle cores than it did on busy ones. The sittings had different machines, so that is not shown.
+`stock-six` gained nothing that its noise lets us see, and was not run again after round 2.
+
+## What stands in the way
+
+- **Two fifths of etcd's CPU, or 2.1 cores.** The lease shard takes 1.0 for about 350 commits a second, and its gate of 10 ms allows few less. Events take 1.5, of which routers and the leader's intake have over half, at four writes to sockets for each event.
+  A wake-up costs these machines 20 to 30 µs, so the 30,000 or so switches a second that we counted on busy cores make 0.6 to 0.9 cores before any work. A follower needs three for a commit and makes nine.
+  The next step is a sync that blocks no thread, which would remove the monitor's four without making anybody deaf.
+- **60,000 events a second on six cores.** Leases, pods and nodes take 3.2 to 3.6 of them, and 0.8 are idle or in interrupts. The flood would need 3.5 at 58 µs, and gets 1.5 to 1.9.
+  On full cores the lease shard's commits take over 3 ms too often for any leisure, so this work gave it nothing there.
+- **The lease gate on six cores.** The p99 is 12 to 18 ms. The generator itself sends its slowest hundredth of renewals 3.7 to 4.5 ms late, which counts. We did not find the rest.
+- **The rollout's p99** rises and falls with the generator's lateness in all six runs, at four to eight times that. So the client machines' cores, which it shares with the routers, are still the limit.
+- **Encrypted values** were not worked on.
+
 ## The flood
 
 A profile at 34,000 stored events a second, on three cores, is as flat as [before](what-a-router-spends.md). No function has 8% of a router's samples, and nothing in it looked removable.

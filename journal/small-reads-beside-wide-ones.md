@@ -42,4 +42,7 @@ A first form, with a ping after every write, took 36 ms. etcd's lookups are quic
 **A wrong guess.** Our first test had clientv3 of today as the caller, and passed before any fix, at 157 ms against 3.3 s. There the client was the slower end, so no list waited at the router.
 The ring alone gained nothing with CoreDNS, since the first line hid it. `TestSmallReplyWaitsForNoRoundOfManyLargeOnes` shows it by bytes.
 
+**A mistake.** At first the lease shard had tries too, four at a time. `TestACrowdOfListsMeetsFaults` then failed in two runs of three: its 3,000 lists mostly ran out of time in the line for tries, so none was refused, where 1,800 to 3,300 had been.
+They waited in one more line, and put one more linearizable read each on the shard that must be spared. So a critical shard now has no tries, and its narrow lists still wait behind the wide ones of their flow.
+
 A replica of the last release does not decline, and answers the try with a page. The router drops that and reads the list in turn, so during an upgrade a crowd of lists reads its first pages twice.

@@ -15,12 +15,13 @@ import (
 //
 // A flow's lists wait for memory and for pages in order of arrival, and a request does not say how much it will read.
 // So one that would wait is first tried as a small read, which the shard declines at once if the range is wide.
+// A shard that rations work gets no such second read: its lists must stay within their few turns.
 func (q *query) serveList(call *rpc.Call) {
 	if !q.startServing(call) {
 		return
 	}
 	waitForRoom := func() { q.readWhenThereIsRoom(call, q.pool(), q.stepBytes(), q.readList) }
-	if q.pieces != nil || !q.shard.listWouldWait(q) {
+	if q.pieces != nil || q.shard.ration != nil || !q.shard.listWouldWait(q) {
 		waitForRoom()
 		return
 	}
