@@ -4,11 +4,11 @@
 [Where six cores go](where-six-cores-go.md) guessed that most writes had a commit each.
 
 **Method.** Counts and profiles are from a busy machine, with the store on three cores and the generator on two: `perf record -g`, and each process's switches and system calls from `/proc`.
-A follower makes three writes for each commit (the log, the witness and its answer), which is how we counted commits. Cores and latencies are from a quiet machine, with `scripts/compare-drill.sh`.
+A follower makes three writes for each commit (the log, the witness and its answer), which is how we counted commits. Answers to heartbeats make that count somewhat high. Cores and latencies are from a quiet machine, with `scripts/compare-drill.sh`.
 
 ## Where the time goes
 
-The machines neither compute nor wait for a disk. They wake up. In the ordinary load, running the writes is under a sixth of a follower's time.
+The machines neither compute nor wait for a disk. They wake up. In the ordinary load, running the writes is a sixth or less of a follower's time.
 
 | Share of samples, before any change | Lease follower | Event follower | Event leader | Event routers |
 |---|--:|--:|--:|--:|
@@ -55,7 +55,7 @@ Callers that pause look like calls on their own schedules, and wait as those do.
 
 | Trial | Gain by itself | Why not |
 |---|---|---|
-| Tell a follower of a commit at once only if reads wait there (`trials/asked-commits.patch`) | Followers' reads fell by a third, and their cores by an eighth, on quiet shards. All processes: under 2% | Once batches gather, the next entry mostly carries the news. And a replica that is cut off would lack the last 50 ms of writes in its serializable reads |
+| Tell a follower of a commit at once only if reads wait there (`trials/asked-commits.patch`, which fits 2c095bb8) | Followers' reads fell by a third, and their cores by an eighth, on quiet shards. All processes: under 2% | Once batches gather, the next entry mostly carries the news. And a replica that is cut off would lack the last 50 ms of writes in its serializable reads |
 | A timer slack of 1 ms in replicas, not 0.3 | Switches: 42,200 → 34,800 and 34,600. Cores: 2.21, 2.11 → 2.21, 1.95 | See the next row |
 | 3 ms, for Go's monitor alone | Switches: 31,300 and 32,100. Cores: 1.98, 1.95 | A process on one thread is deaf until the monitor has looked twice. With syncs of 2 to 4 ms, as many cloud disks have, a leader would be so nearly always. We reasoned that, and did not run it |
 | Bulk processes in `SCHED_IDLE` | Lease p99 14 ms against 29, in one noisy run each | The flood stored two fifths less |
