@@ -65,6 +65,17 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 	return shardapi.Reply{Revision: op.Revision, Body: page.Append(body)}, buffer
 }
 
+// A listedOrder gives its frontier at once. Only the stripes' round trips are counted.
+type listedOrder struct {
+	listedStripe
+	count int
+}
+
+func (o *listedOrder) Read(context.Context, shardclient.Read) shardapi.Reply {
+	f := shardapi.Frontier{Revision: 2, Last: make([]int64, o.count), Terms: make([]uint64, o.count)}
+	return shardapi.Reply{Revision: f.Revision, Body: f.Append(nil)}
+}
+
 type stripedList struct {
 	*testing.T
 	kvs       []etcdwire.KeyValue
@@ -90,7 +101,7 @@ func (l *stripedList) deal(count int) {
 	for number := range groups {
 		groups[number] = &listedStripe{sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
-	l.shard.client = stripes.New(&listedStripe{}, groups, func(time.Duration) time.Duration { return 0 })
+	l.shard.client = stripes.New(&listedOrder{count: count}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)
 }
 
