@@ -36,9 +36,10 @@ func TestGetsDoNotWaitForAFarWriterOfAnotherKey(t *testing.T) {
 
 			ctx, stop := context.WithCancel(t.Context())
 			var reading sync.WaitGroup
-			var delayed time.Duration
+			var delayed, checksDelayed time.Duration
 			reading.Go(func() { timeGets(ctx, t, near, defaultKey, lag) })
 			reading.Go(func() { delayed = timeGets(ctx, t, near, other, lag/2) })
+			reading.Go(func() { checksDelayed = timeGets(ctx, t, near, "/registry/health", lag/2) })
 			began := time.Now()
 			for range 2 {
 				_, err := far.Put(within(t), defaultKey, "")
@@ -48,8 +49,8 @@ func TestGetsDoNotWaitForAFarWriterOfAnotherKey(t *testing.T) {
 			}
 			stop()
 			reading.Wait()
-			if took := time.Since(began); delayed > took/5 {
-				t.Errorf("gets of another key were held up for %v of %v", delayed, took)
+			if took := time.Since(began); max(delayed, checksDelayed) > took/5 {
+				t.Errorf("in %v, gets of another key were held up for %v, and health checks for %v", took, delayed, checksDelayed)
 			}
 		})
 	}

@@ -248,14 +248,12 @@ func missedAtItsRevision(t *testing.T, cluster *harness.Cluster, port, key strin
 	return nil
 }
 
-func TestNoReadAtTheRevisionOfAHealthCheckMissesAPut(t *testing.T) {
+func TestAHealthCheckSettlesAPutOfItsKey(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, replicas: 1}, {name: default, replicas: 1}]"})
-	for port, key := range map[string]string{"": defaultKey, "events": eventKey} {
-		for _, probe := range []string{"health", "/registry/health"} {
-			if err := missedAtItsRevision(t, cluster, port, key+probe, clientv3.OpGet(probe)); err != nil {
-				t.Errorf("%s on the port %q: %v", probe, port, err)
-			}
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
+	for _, probe := range []string{"health", "/registry/health"} {
+		if err := missedAtItsRevision(t, cluster, "", probe, clientv3.OpGet(probe)); err != nil {
+			t.Errorf("%s: %v", probe, err)
 		}
 	}
 }

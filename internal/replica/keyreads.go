@@ -73,17 +73,20 @@ func (r *reader) startByKey(q question) bool {
 	if r.stripe != nil {
 		q.pull = r.stripe.byKey.Next()
 	}
-	done := func(stamp shardapi.ReadStamp, ok bool) { r.startSoon(settledRead{q, stamp, ok}) }
+	done := func(outcome proposer.KeyReadOutcome, ok bool) {
+		q.runThrough = outcome.RunThrough
+		r.startSoon(settledRead{q, outcome.ReadStamp, ok})
+	}
 	r.drive(func(n *consensus.Node) {
 		if !r.role.healthy {
-			done(shardapi.ReadStamp{}, false)
+			done(proposer.KeyReadOutcome{}, false)
 			return
 		}
 		if q.Op == shardapi.OpGets {
 			keys, q.passed = r.leaveOutReservedLocked(keys)
 		}
 		if len(keys) == 0 && len(q.passed) > 0 {
-			done(shardapi.ReadStamp{}, true)
+			done(proposer.KeyReadOutcome{}, true)
 			return
 		}
 		r.proposer.ReadKeys(n, proposer.KeyRead{Keys: keys, Reign: r.ownReign(q), Bar: bar, Done: done}, r.now())

@@ -55,8 +55,9 @@ type question struct {
 	ctx context.Context
 
 	// These are set only for a read that settles its own keys alone.
-	passed map[string]bool              // see state.Asker
-	pull   *rounds.Round[shardapi.Code] // a stripe's question to the ordering group
+	passed     map[string]bool              // see state.Asker
+	pull       *rounds.Round[shardapi.Code] // a stripe's question to the ordering group
+	runThrough uint64                       // see proposer.KeyReadOutcome
 }
 
 func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {

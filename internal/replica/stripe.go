@@ -354,7 +354,8 @@ func (s *stripe) catchUp(q question) bool {
 		if q.pull != nil { // which may have come before the floor that has skipped one of those writes
 			floorKept = p.FloorKept
 		}
-		if p.Ran.Slots >= held && p.Logged >= floorKept {
+		ran := p.Ran.Slots >= held || q.runThrough != 0 && p.Ran.Index >= q.runThrough
+		if ran && p.Logged >= floorKept {
 			return true
 		}
 		select {

@@ -31,7 +31,7 @@ const checkTime = 3 * time.Second
 const mostProbes, probePatience = 64, 250 * time.Millisecond
 
 // answerProbe says that kube-apiserver's health key is absent, whatever the state of the port's shard.
-// Only a read gives a revision that is in order and settles timed-out writes. Without one it is 0, which a later call takes for the current one.
+// Only a read gives a revision that is in order. Without one it is 0, which a later call takes for the current one.
 func (p *port) answerProbe(ctx context.Context, body []byte, linearizable bool) []byte {
 	s := p.home
 	defer s.probes.Add(-1)
@@ -41,7 +41,7 @@ func (p *port) answerProbe(ctx context.Context, body []byte, linearizable bool) 
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
-	reply, buffer := s.read(ctx, ticket, shardclient.Read{Op: shardapi.OpRange, Body: body, Linearizable: linearizable})
+	reply, buffer := s.read(ctx, ticket, shardclient.Read{Op: shardapi.OpRange, Body: body, Linearizable: linearizable, ByKey: true})
 	if buffer.Recycle(); reply.Code != shardapi.OK {
 		return s.header(0)
 	}

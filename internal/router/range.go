@@ -118,14 +118,14 @@ func (p *port) isPrompt(op *etcdwire.Op) bool {
 
 func (q *query) serveOnePage(call *rpc.Call) {
 	read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
-	read.ByKey = !q.prompt && q.op.IsGetOfAnObject()
+	read.ByKey = q.op.IsGetOfAnObject()
 	if q.large && q.shard.ration == nil {
 		read.Bulk = true // as shard.read would find, a round trip later
 	}
 	q.serveWhole(call, !q.small(), func(ctx context.Context, room *room) (response, error) {
 		p := q.shard.readPage(ctx, q.ticket, read)
 		room.keep(p.buffer)
-		if read.ByKey && read.Linearizable {
+		if read.ByKey && !q.prompt {
 			call.ProbeForSwap(time.Now())
 		}
 		return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err

@@ -29,12 +29,17 @@ type read struct {
 // was in this leader's log, when Read was called. Waiting for the whole log, not
 // just its committed part, is what lets a read settle a write that timed out.
 // If the Node stops leading first, it calls done(false). Done must not call the Node.
-func (n *Node) Read(done func(ok bool)) {
+func (n *Node) Read(done func(ok bool)) { n.readThrough(n.last.Index, done) }
+
+// ReadCommitted is Read for a reader to whom the entries that are not yet committed make no difference.
+func (n *Node) ReadCommitted(done func(ok bool)) { n.readThrough(n.commit, done) }
+
+func (n *Node) readThrough(index uint64, done func(ok bool)) {
 	if !n.Serving() {
 		done(false)
 		return
 	}
-	n.reads.next = append(n.reads.next, read{index: n.last.Index, done: done})
+	n.reads.next = append(n.reads.next, read{index: index, done: done})
 	n.reads.startReadRound()
 	n.flush()
 }

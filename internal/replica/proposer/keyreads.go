@@ -17,8 +17,15 @@ type KeyRead struct {
 	// Bar, unless it is zero, turns away the writes with earlier permits for the rest of the reign: see shardapi.HoldersLate.
 	Bar shardapi.Permit
 	// Done is called with true once the state shows the outcome of every client's write of those keys that has been received,
-	// or whose client has given up. Later writes of them need the stamp.
-	Done func(stamp shardapi.ReadStamp, ok bool)
+	// or whose client has given up.
+	Done func(outcome KeyReadOutcome, ok bool)
+}
+
+// A KeyReadOutcome is what is left to do for a KeyRead.
+type KeyReadOutcome struct {
+	shardapi.ReadStamp // later writes of its keys need this
+	// A stripe must have run its entries through this index, or all that it holds if this is 0.
+	RunThrough uint64
 }
 
 // keyReads is a leader's side of the rule at shardapi.FrameKeyRead, during one reign.
@@ -26,6 +33,7 @@ type KeyRead struct {
 // Only marks keeps the answers of single keys right. Reservations decide how often a write has to be sent again.
 type keyReads struct {
 	marks        readMarks
+	open         openKeys
 	reservations reservations
 	waiting      []waitingRead   // wait for reservations, oldest first
 	gathered     []func(ok bool) // are marked, and wait for more to share a barrier with
@@ -45,7 +53,7 @@ func (p *Proposer) ReadKeys(n *consensus.Node, r KeyRead, now time.Duration) {
 	k := &p.keyReads
 	switch {
 	case !p.serving || !r.Bar.IsZero() && !p.raiseBar(r.Bar):
-		r.Done(shardapi.ReadStamp{}, false)
+		r.Done(KeyReadOutcome{}, false)
 	case k.awaitsReservation(r):
 		k.waiting = append(k.waiting, waitingRead{r, now})
 	default:
@@ -70,10 +78,16 @@ func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
 	if len(r.Keys) == 0 {
 		k.marks.markAll(stamp.Stamp)
 	}
-	done := func(ok bool) { r.Done(stamp, ok) }
+	outcome := KeyReadOutcome{ReadStamp: stamp}
+	if r.Bar.IsZero() && k.open.haveRun(r.Keys) {
+		outcome.RunThrough = k.open.ranIndex
+	}
+	done := func(ok bool) { r.Done(outcome, ok) }
 	switch {
 	case !p.holds() && n.Vouches(r.Reign):
 		done(true)
+	case outcome.RunThrough != 0:
+		n.ReadCommitted(done)
 	case slices.ContainsFunc(p.queue, (*Batch).hasClients):
 		k.gathered = append(k.gathered, p.countReads(max(len(r.Keys), 1), done))
 	case p.encoding != nil: // whose writes can no longer run out of time
@@ -84,6 +98,9 @@ func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
 		k.gathered = append(k.gathered, p.countReads(max(len(r.Keys), 1), done))
 	}
 }
+
+// tracksOpenKeys is false where floods are expected. A batch of their gets nearly always has an open key, and it saves a round by waiting for the next entry.
+func (p *Proposer) tracksOpenKeys() bool { return !p.policy.Floods || p.permits != nil }
 
 // tickKeyReads lets reads go on that have waited long enough, for reservations or for each other.
 func (p *Proposer) tickKeyReads(n *consensus.Node, now time.Duration) {
@@ -155,7 +172,7 @@ func (p *Proposer) Mirrors(still bool, now time.Duration) {
 // end fails the reads that wait, at the end of a reign. A router probes its clients anew for the next leader, so no mark is needed.
 func (k *keyReads) end() {
 	for _, r := range k.waiting {
-		r.Done(shardapi.ReadStamp{}, false)
+		r.Done(KeyReadOutcome{}, false)
 	}
 	for _, done := range k.gathered {
 		done(false)

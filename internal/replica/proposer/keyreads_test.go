@@ -36,7 +36,7 @@ func (*keyScene) HungUp() bool { return false }
 // get reports whether a read of a key is answered with no time passing.
 func (s *keyScene) get(key string) bool {
 	before := s.reads
-	s.p.ReadKeys(s.node, KeyRead{Keys: [][]byte{[]byte(key)}, Done: func(stamp shardapi.ReadStamp, _ bool) {
+	s.p.ReadKeys(s.node, KeyRead{Keys: [][]byte{[]byte(key)}, Done: func(stamp KeyReadOutcome, _ bool) {
 		s.reads, s.stamp = s.reads+1, stamp.Stamp
 	}}, s.now)
 	return s.answeredAfter(0) > before
@@ -159,5 +159,40 @@ func TestANewStripeTakesNoWriteFromBeforeTheSwitch(t *testing.T) {
 	}
 	if s.p.Mirrors(false, s.now); !s.remove("a", "", s.overtaking.Stamp, s.overtaking.Stamp) {
 		t.Error("its next attempt was overtaken too")
+	}
+}
+
+func TestAGetWaitsOnlyForTheOpenWritesOfItsKey(t *testing.T) {
+	s := newKeyScene(t)
+	enqueue := func(key, end string) {
+		received := new(Batch)
+		received.Add(&s.router.Router, &shardapi.WriteRequest{Term: s.node.Term(), AppendBy: time.Hour, Tied: true, Stamp: s.p.Stamp(s.now)})
+		received.NameKeys(&etcdwire.Request{Ops: []etcdwire.Op{{Kind: etcdwire.Delete, Key: []byte(key), End: []byte(end)}}})
+		s.p.Enqueue(&s.router.Router, received, s.now)
+	}
+	run := func() {
+		b := s.p.Take(s.node, s.now)
+		s.p.Propose(s.node, []byte("entry"), s.now)
+		s.work()
+		s.p.Delivered(b, s.now)
+	}
+	other := "b"
+	for hashOf([]byte(other))%keyBuckets == hashOf([]byte("a"))%keyBuckets {
+		other += "b"
+	}
+
+	enqueue("a", "")
+	if s.get(other) {
+		t.Error("a get went on before any write of this reign had run")
+	}
+	run()
+	enqueue("a", "")
+	if !s.get(other) || s.get("a") {
+		t.Error("beside a write of a, a get of another key waited, or one of a did not")
+	}
+	run()
+	enqueue("x", "y")
+	if s.get(other) {
+		t.Error("a get passed a range delete")
 	}
 }

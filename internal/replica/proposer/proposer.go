@@ -133,7 +133,11 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	}
 	p.creditor.received(from, received, now)
 	p.growth.Add(received.Growth)
-	p.lastBatch(now).absorb(received)
+	last := p.lastBatch(now)
+	last.absorb(received)
+	if p.tracksOpenKeys() {
+		last.takenThrough = p.keyReads.open.take(received)
+	}
 	p.countCalls()
 }
 
@@ -296,6 +300,7 @@ func (p *Proposer) Applied(b *Batch) {
 func (p *Proposer) Delivered(b *Batch, now time.Duration) time.Duration {
 	if b.term == p.term && p.serving {
 		p.creditor.delivered(b, now)
+		p.keyReads.open.delivered(b)
 		p.growth.Store(max(p.growth.Load()-b.Growth, 0))
 	}
 	return now - b.receivedAt

@@ -43,6 +43,7 @@ func (r *router) getByKey(key string, reply func(shardapi.Reply)) request {
 func (p *process) readKeys(r request) {
 	missing := 1
 	var held int64
+	var runThrough uint64
 	step := func() {
 		if missing--; missing > 0 {
 			return
@@ -52,7 +53,7 @@ func (p *process) readKeys(r request) {
 			r.answer(p.store.Read(r.Op, r.Body, nil))
 			return
 		}
-		p.answerOnceRun(r, held, p.now+time.Second)
+		p.answerOnceRun(r, held, runThrough, p.now+time.Second)
 	}
 	if progress := p.store.Progress(); progress != nil && p.node.Serving() {
 		missing++
@@ -64,28 +65,33 @@ func (p *process) readKeys(r request) {
 			}
 		})
 	}
-	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Bar: r.byKey.bar, Done: func(stamp shardapi.ReadStamp, ok bool) {
+	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Bar: r.byKey.bar, Done: func(outcome proposer.KeyReadOutcome, ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			if !ok {
 				r.answer(shardapi.Reply{Code: shardapi.Resend})
 				return
 			}
+			if outcome.RunThrough != 0 {
+				p.note("read past others' writes")
+			}
 			if r.byKey.stamped != nil {
-				r.byKey.stamped(p, stamp)
+				r.byKey.stamped(p, outcome.ReadStamp)
 			}
 			if progress := p.store.Progress(); progress != nil {
-				held = progress.Held.Slots
+				held, runThrough = progress.Held.Slots, outcome.RunThrough
 			}
 			step()
 		})
 	}}, p.monotonic())
 }
 
-func (p *process) answerOnceRun(r request, held int64, deadline time.Duration) {
-	if now := p.store.Progress(); now.Ran.Slots >= held && now.Logged >= now.FloorKept {
+func (p *process) answerOnceRun(r request, held int64, runThrough uint64, deadline time.Duration) {
+	now := p.store.Progress()
+	ran := now.Ran.Slots >= held || runThrough != 0 && now.Ran.Index >= runThrough
+	if ran && now.Logged >= now.FloorKept {
 		r.answer(p.store.Read(r.Op, r.Body, nil))
 	} else if p.now < deadline {
-		p.later(10*time.Millisecond, func() { p.answerOnceRun(r, held, deadline) })
+		p.later(10*time.Millisecond, func() { p.answerOnceRun(r, held, runThrough, deadline) })
 	}
 }
 

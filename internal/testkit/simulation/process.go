@@ -85,6 +85,9 @@ func (w *world) class() topology.Class {
 	if w.largest > 3 {
 		return topology.Critical
 	}
+	if w.normal {
+		return topology.Normal
+	}
 	return topology.Bulk
 }
 

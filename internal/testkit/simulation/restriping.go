@@ -30,6 +30,7 @@ type restriping struct {
 // RunRestriping is Run for a shard whose stripes change.
 func RunRestriping(seed uint64, trace io.Writer) (Result, error) {
 	w := newWorld(seed, trace)
+	w.normal = seed%2 == 1
 	r := &restriping{world: w, working: true, through: map[*world]int64{}}
 	r.old, r.next = r.newEdition(0, pick(w, 0, 2, 3)), r.newEdition(7, pick(w, 1, 2, 3, 4))
 	w.shard = r.old

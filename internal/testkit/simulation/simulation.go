@@ -63,6 +63,7 @@ type world struct {
 	calm                 bool          // faults have ended
 	fillsTake            time.Duration // at most; see fillDelay
 	keepsLogFrom         uint64        // no entry from here on is truncated; or 0
+	normal               bool          // its class, if it has three replicas at most
 	dozes                bool          // as a stripe does
 	inflightBytes        uint64        // or 0 for the usual
 	clockSkip            time.Duration // that has passed for seals alone

@@ -21,13 +21,13 @@ var (
 
 func TestSeeds(t *testing.T) {
 	runSeeds(t, Run, "write acknowledged", "write in doubt", "write canceled", "write settled as absent", "connection lost", "read answered", "lease expired", "snapshot received", "disk error", "growth", "shrinking", "move", "step: hand-over", "step: remove", "old cluster file", "sealed", "old sealed copy",
-		"read by key", "write overtaken by key")
+		"read by key", "read past others' writes", "write overtaken by key")
 }
 
 func TestStriped(t *testing.T) {
 	runSeeds(t, RunStriped, "write acknowledged", "write in doubt", "read answered", "lease expired", "range deleted", "snapshot received", "wiped disk", "old copy of a disk",
 		"write canceled", "write settled as absent", "router frozen", "entries skipped", "lease wanted again", "read by the frontier", "incomplete stripe ordered", "stripe recovered", "ordering group recovered", "ordering leader replaced",
-		"read by key", "write overtaken by key", "range delete canceled", "late holders barred")
+		"read by key", "read past others' writes", "write overtaken by key", "range delete canceled", "late holders barred")
 }
 
 // runSeeds fails unless some run has seen each of the wanted occurrences.

@@ -48,6 +48,7 @@ type stripedShard struct {
 // RunStriped is Run for a striped shard.
 func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 	order := newWorld(seed, trace)
+	order.normal = seed%2 == 1
 	s := &stripedShard{order: order, settledAt: map[string]int64{}, putAt: map[int64]string{}, unchecked: map[int][]func(){}, leasing: true}
 	for i := range pick(order, 2, 3) {
 		s.stripes, s.through = append(s.stripes, order.newGroup(fmt.Sprint("stripe ", i))), append(s.through, 1)

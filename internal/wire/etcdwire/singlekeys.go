@@ -6,8 +6,10 @@ import (
 )
 
 // IsBarePrefix reports whether a key is the beginning of others rather than an object's name.
+// The key of kube-apiserver's health check only looks like one.
 func IsBarePrefix(key []byte) bool {
-	return bytes.HasSuffix(key, []byte("/")) || bytes.Equal(key, root) || IsResourcePrefix(key)
+	rest, _ := cutRoot(key)
+	return bytes.HasSuffix(key, []byte("/")) || bytes.Equal(key, root) || IsResourcePrefix(key) && string(rest) != "health"
 }
 
 // IsResourcePrefix reports whether a key is that of a Kubernetes resource, such as /registry/pods.

@@ -13,7 +13,7 @@ func TestBarePrefixes(t *testing.T) {
 		},
 		false: {
 			"/registry/pods/ns/name", "/registry/minions/node.example.com", "/registry/services/specs/ns/name",
-			"/registry/example.com/widgets/name", "/registry2", "/other/pods", "key",
+			"/registry/example.com/widgets/name", "/registry2", "/other/pods", "key", "/registry/health",
 			"/registry/apiextensions.k8s.io/customresourcedefinitions/widgets.example.com",
 		},
 	} {
