@@ -91,6 +91,26 @@ They now yield for a minute, and also to statuses that were refused for their no
 The drill had a fault too. All its kubelets tried again within the same two seconds of each ten, since they had all started together. That left the apiserver half idle in the undo's last 20 s.
 Each now has a phase of its own. The runs above have that, for every build.
 
+### With those changes, and a flood of 90 s
+
+In 45 s the rollout had hardly been made, so that case never showed a steady flood. These four runs were again at once, with `rollout:90s`. The machine waited about 5% of its time for its host's cores.
+The pods offered 1,880 to 1,910 changes a second, and 115 to 190 patches were stored in the last third. No answer was wrong, and all had caught up 40 to 48 s after the undo began.
+
+| In seconds | Before | adb66516, three runs | The aim |
+|---|--:|--:|--:|
+| The last 30 s of the flood: others' readiness, p99 | 0.88 | 0.80; 0.74; 1.17 | 1 |
+| The slowest unrelated Deployment then | 2.9 | 2.7; 3.8; 3.8 | 5 |
+| The whole case: others' readiness, p99 | 28 | **2.4; 2.3; 3.2** | 1 |
+| Others' starts, p99 | 27 | 2.4; 2.4; 3.0 | 1 |
+| Others' deletions, p99 | 24 | 2.8; 2.7; 3.7 | 1 |
+| The slowest unrelated Deployment | 35 | **8.8; 10.4; 8.8** | 5 |
+| The rollout's own starts; its deletions, p99 | 27; 31 | 32 to 36; 58 to 60 | |
+| Crashing pods' changes, p99 | 36 | 49 to 50 | |
+| Undo | 36 | **44; 40; 45** | A quarter of split etcd's |
+| The probes' lease p99, ms | 76 | 74; 76; 75 | |
+
+So the old design was already as good once only crash loops were left. The gain is in the rollout and the undo, and it costs the undo 12 to 25%. Split etcd was not run with this length.
+
 ## Where the time goes
 
 | What | Measured | The limit, and how it was counted |
@@ -100,8 +120,10 @@ Each now has a phase of its own. The runs above have that, for every build.
 | A kubelet's loop | Each refused GET spends one of its 50 calls a second, and it tries all unsent pods at every change. A change waits for the rest of one round and a part of the next | With 12 crashing pods, up to 2 × 12 × 20 ms = **0.5 s.** With 12 new and 12 deleted ones and their tokens, **1.4 s.** The node's 0.5 s comes on top |
 | An unrelated Deployment, while pods only crash | 0.3 to 0.6 s until its pods are bound, and 2.7 to 3.5 s more until they are ready | 1.65 s are the drill's own time to start a container |
 | That, as a rollout or an undo begins | 1.3 to 3.5 s until its pods are made, up to 1.2 s more until they are bound, 3.4 to 4.9 s until they are ready, and up to 2.4 s until the Deployment says so | The controllers go to the apiserver directly, and their calls took 360 to 590 ms. Their limit of 1,000 a second was never near |
-| The undo | The controllers take 15 to 20 s of both cores to delete, make and bind 1,800 pods. 3,600 statuses take 23 s more. Others' work takes about a fifth of the cores, and the last refusal waits up to 10 s for its kubelet's tick | **About 39 s** with nobody else served, which is what the old gate gave |
+| The undo | The controllers take 15 to 20 s of both cores to delete, make and bind 1,800 pods. 3,600 statuses take 23 s more. Others' work takes about a fifth of the cores, and the last refusal waits up to 10 s for its kubelet's tick | **36 to 42 s** with nobody else served, which is what the old gate gave |
 
-So four times split etcd's speed, which is 18 s, is below what the controllers alone need here. The old gate was faster than this design because it served nobody else, and never left a node waiting for its tick.
+So four times split etcd's speed, which is 18 s, is below what the controllers alone need here. The old gate was faster than this design, probably because it served hardly anybody else, and never left a node waiting for its tick.
 
 Holding a node's refusals, so that its kubelet keeps a store of calls, would not shorten its rounds. It would speed up only the pods that the watch announces, and I did not build it.
+
+On separate machines, with 45,000 nodes, unrelated Deployments waited 35 to 86 s behind the rollout's pods in the scheduler and the controller manager. No rule of the gateway reaches those queues.
