@@ -17,22 +17,31 @@ func token(account string, pod int) string {
 	return "Authorization: Bearer e30." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"sub":%q,"jti":"%d"}`, account, pod)) + ".c2ln"
 }
 
+// hangUntilAllLeave then answers, as an apiserver does at its timeout. It cannot wait for the request to be canceled:
+// past a connection's budget of resets, a request rightly keeps its turn until its answer begins.
+func hangUntilAllLeave(callers context.Context, r *http.Request) {
+	select {
+	case <-callers.Done():
+	case <-r.Context().Done():
+	}
+}
+
 func TestOneServiceAccountsWideReadsTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
 	t.Parallel()
 	const agents = 550
 	for _, wide := range []string{"/api/v1/pods?", "/api/v1/pods?watch=true&sendInitialEvents=true&"} {
 		var reached, refused atomic.Int64
+		ctx, leave := context.WithCancel(t.Context())
 		r := before(t, func(_ http.ResponseWriter, r *http.Request) {
 			if r.URL.Query().Get("labelSelector") == "hangs" {
 				reached.Add(1)
-				<-r.Context().Done()
+				hangUntilAllLeave(ctx, r)
 			}
 		})
 		caller := r.client(nil)
 		for pod := range agents {
 			caller.call("GET", "/api", "", token("agent", pod)).want(t, 200)
 		}
-		ctx, leave := context.WithCancel(t.Context())
 		var all sync.WaitGroup
 		for pod := range agents {
 			all.Go(func() {
@@ -60,17 +69,17 @@ func TestOneServiceAccountsGetsTakeTurnsAndHoldUpNobodyElse(t *testing.T) {
 	const agents, object = 600, "/api/v1/namespaces/shop/configmaps/a"
 	for _, get := range []string{object + "?", "/api/v1/namespaces/shop/configmaps?fieldSelector=metadata.name%3Da&", "/openapi/v2?"} {
 		var reached, refused atomic.Int64
+		ctx, leave := context.WithCancel(t.Context())
 		r := before(t, func(_ http.ResponseWriter, r *http.Request) {
 			if r.URL.Query().Has("hangs") {
 				reached.Add(1)
-				<-r.Context().Done()
+				hangUntilAllLeave(ctx, r)
 			}
 		})
 		caller := r.client(nil)
 		for pod := range agents {
 			caller.call("GET", "/api", "", token("agent", pod)).want(t, 200)
 		}
-		ctx, leave := context.WithCancel(t.Context())
 		var all sync.WaitGroup
 		for pod := range agents {
 			all.Go(func() {
