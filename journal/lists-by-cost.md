@@ -75,9 +75,8 @@ The machine's host withheld most time from the run with 29 ms. The aim that no n
 
 ## Left
 
-- The bound is on the average over apiservers. Two gateways can send their widest lists to the same one. Giving each gateway its own apiservers for wide lists, by its rank in the roster, would make it hold for each.
 - Lists that have given up their units for slowness still hold memory, until the apiserver ends them after a minute.
 - A watch with no version, at an apiserver that sends under 256 KiB in its first half second, teaches that it is narrow. Unknown lists of one huge namespace run 16 at a time until one ends.
 - Two nodes that read just over 51 KB/s can hold the nodes' half of a pool for a minute.
 - A crowd that lists ten large resources has ten pools.
-- Floods of small gets are not admitted by cost, and the operator has no reserved way in, and no command that names the culprit.
+- [gets-and-culprits.md](gets-and-culprits.md) has gets, the bound at each apiserver, and the command that names the culprit.
