@@ -54,6 +54,9 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [lists-by-cost](lists-by-cost.md): Wide reads take turns, by what their like have cost and by who asks.
 - [statuses-by-workload](statuses-by-workload.md): A workload that floods gets a few seats for its pods' statuses, and the rest are refused.
 - [served-watches](served-watches.md): A watch is relayed and then taken over, so no right is remembered.
+- [gets-and-culprits](gets-and-culprits.md): Gets take turns, wide reads keep to a gateway's own apiservers, and two commands name and cap a user.
+- [pods-through-the-gateway](pods-through-the-gateway.md): The Service's endpoint is stored once, and no gateway keeps it.
+- [an-apiserver-for-the-control-plane](an-apiserver-for-the-control-plane.md): Reserved apiservers and slots, and what direct writes must know of them.
 - [resumed-watches](resumed-watches.md): The gateway continues a watch at another apiserver, unseen by its caller.
 - [reads-beside-an-apiserver](reads-beside-an-apiserver.md): How served and resumed reads are compared with an apiserver's.
 - [routers-beside-the-gateways](routers-beside-the-gateways.md): A gateway prefers the routers on its own machine.
@@ -174,6 +177,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-full-link-at-the-leader](a-full-link-at-the-leader.md): Flat out, the leader's link is the limit, and it had made the relay stop.
 - [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
 - [gets-by-key](gets-by-key.md): A get settles only its key, so that it waits for no other client.
+- [lists-beside-a-late-router](lists-beside-a-late-router.md): A list shuts a late router out, and does not wait for it.
+- [a-resources-prefix](a-resources-prefix.md): The ordering group answers the get with which Kubernetes 1.38 begins each GET.
 - [pushing-changes](pushing-changes.md): Stripes and the ordering group push to routers, and polling was not what made pods late.
 - [revisions-with-no-event](revisions-with-no-event.md): Caches hear at once of a revision that a failed write has taken.
 - [gathering-ordinary-loads](gathering-ordinary-loads.md): Ordinary loads committed each write by itself.

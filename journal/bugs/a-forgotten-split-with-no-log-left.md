@@ -18,7 +18,7 @@
 Dropping that check is not enough, by reading: a shard that begins empty has no record of the keys that it gave away, so `split` would take the inner log for an abandoned one, and its keys would read as absent. That was not tried.
 Taking the second's folders out of the machines' directories passes the check, and loses its keys.
 
-**Limit.** A machine of which [no trace is left](../../README.md#lost-data) is not asked.
+**Limit.** A machine of which [no trace is left](../../README.md#known-issues) is not asked.
 
 **Also fixed.** A shard of one replica that was recalled without `--replicas` got three, of which two had no vote, and `--class` was dropped too. The label of a log now has both, and flags that are left out come from there.
 
