@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -238,6 +239,50 @@ func TestWatchesOfUnchangedObjectsOutliveAllHistories(t *testing.T) {
 	store.restartAll(true, mockChange{resource: "services"})
 	same.want(t, "END", 0)
 	node.watch(namedSecret+"same", version).want(t, "ERROR", 0)
+}
+
+func TestAFeedWithNoApiserverSendsNoBookmark(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	a := r.apiserver(store.apiserver())
+	r.start(a)
+	node := r.node()
+	sendAway := func() {
+		for _, peer := range r.front.Movable() {
+			peer.SendAway()
+		}
+	}
+	w := node.watch(namedSecret+"key", firstVersion)
+	r.awaitServed(store, 1)
+	sendAway()
+	w.want(t, "BOOKMARK", firstVersion)
+	w.want(t, "END", 0)
+
+	w = r.node().watch(namedSecret+"key", firstVersion)
+	r.awaitServed(store, 1)
+	a.kill()
+	eventually(t, "a broken feed", func() bool { return r.handler.served.Stats().BrokenFeeds == 1 })
+	sendAway()
+	w.want(t, "END", 0)
+}
+
+func TestSnapshotsThatAreNotReadStayWithinTheirMemory(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	r.options.Memory = 256 << 20                  // of which snapshots may have 16 MiB
+	store.put("services", "shop", "large", 6<<20) // more than a client takes unread
+	r.start(r.apiserver(store.apiserver()))
+	first, second := r.node().open(allServices), r.node().open(allServices)
+	third := r.node().open(allServices) // which waits for room, and is then forwarded
+	if served := r.handler.served.Stats().Lists; served != 2 {
+		t.Errorf("%d lists were served", served)
+	}
+	for _, body := range []io.ReadCloser{first, second, third} {
+		if n := must(io.Copy(io.Discard, body)); n < 6<<20 {
+			t.Errorf("a list has %d bytes", n)
+		}
+	}
+	eventually(t, "an empty room", func() bool { return r.handler.room.Full() == 0 })
 }
 
 // Watchers leave at random, and resume at either gateway from the last version that they have seen.

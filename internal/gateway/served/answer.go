@@ -188,21 +188,28 @@ func (a *Answer) turn() (sent int) {
 	case news&streamEnd != 0:
 		a.release()
 	case a.finished:
-	case news&gone != 0, news&tick != 0 && a.snapshotStalled():
-		a.finish()
-		a.stream.Abort()
+	case news&gone != 0:
+		a.abort()
 	default:
 		if news&(tick|mustEnd) != 0 {
 			a.ending = a.ending || a.watch && (news&mustEnd != 0 || !time.Now().Before(a.deadline))
 			a.bookmarkDue = a.bookmarks
 			a.timer.Reset(a.untilTick())
 		}
-		return a.send()
+		sent = a.send()
+		if news&tick != 0 && a.snapshotIsSlow() && sent == 0 { // so it is the caller that is slow, and not the gateway's link
+			a.abort()
+		}
 	}
-	return 0
+	return sent
 }
 
-func (a *Answer) snapshotStalled() bool {
+func (a *Answer) abort() {
+	a.finish()
+	a.stream.Abort()
+}
+
+func (a *Answer) snapshotIsSlow() bool {
 	progress := a.restAtTick - len(a.rest)
 	a.restAtTick = len(a.rest)
 	return a.snapshot != nil && progress < leastProgress && time.Since(a.began) >= bookmarkEvery

@@ -23,6 +23,8 @@ const (
 	stampBytes   = 16
 )
 
+var seed = maphash.MakeSeed()
+
 // A gap is the versions whose events no apiserver has any more, as after all have restarted. It has the version of each object at its end.
 //
 // An object that exists then, with a version from before the gap, has had no event in it. So its watches go on, and their callers need not list again.

@@ -5,7 +5,7 @@
 //
 //	read.go      which requests can be served
 //	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go and gap.go
-//	snapshot.go  one list that many callers share
+//	snapshot.go  one list that many callers share, as snapshots.go arranges
 //	answer.go    one caller's place in those, to which sender.go gives turns as link.go allows
 package served
 
@@ -27,7 +27,7 @@ var mediaTypes = [...]string{watchstream.JSON: "application/json", watchstream.P
 type Options struct {
 	APIServers *upstream.Set
 	Room       *room.Room
-	// Bytes is the most that all feeds' logs may hold together, and also the most that one snapshot may have.
+	// Bytes is the most that all feeds' logs may hold together. The snapshots may hold as much again.
 	Bytes int64
 	Log   *slog.Logger
 }
@@ -35,9 +35,10 @@ type Options struct {
 // A Server has the feeds that are in use. It is safe for concurrent use.
 type Server struct {
 	Options
-	ctx      context.Context
-	sender   *sender
-	logBytes atomic.Int64
+	ctx    context.Context
+	sender *sender
+
+	logBytes, snapshotBytes atomic.Int64
 
 	watches, lists, slow atomic.Int64 // see Stats
 
@@ -75,6 +76,16 @@ func (s *Server) retireIfUnwanted(f *Feed) (retired bool) {
 		return false
 	}
 	delete(s.feeds, f.feedKey)
+	return true
+}
+
+// countSnapshot adds memory for a snapshot, unless that would be too much, or takes some away.
+func (s *Server) countSnapshot(bytes int64) (fits bool) {
+	if s.snapshotBytes.Add(bytes) > s.Bytes && bytes > 0 {
+		s.snapshotBytes.Add(-bytes)
+		return false
+	}
+	s.Room.Count(bytes)
 	return true
 }
 

@@ -1,0 +1,171 @@
+package served
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// A form is how a snapshot is written.
+type form int
+
+const (
+	plainList form = iota
+	gzippedList
+	initialEvents // with the bookmark that ends them
+	forms
+)
+
+const (
+	fetchTimeout = 30 * time.Second
+	// A snapshot is used again for this long, if nothing changes. After a failure, none is fetched for as long.
+	snapshotLife = 10 * time.Second
+)
+
+// snapshots fetches those of one feed and form, one at a time. All the callers that came during one fetch share the next.
+// So each gets a state that is no older than its request, and however many they are, the apiservers have one list to make.
+type snapshots struct {
+	feed *Feed
+	form form
+
+	mu       sync.Mutex
+	waiting  []func(*Snapshot)
+	fetching bool
+	latest   *Snapshot   // or nil
+	expiry   *time.Timer // of latest
+	failedAt time.Time
+}
+
+// Snapshot gives take the objects for a read that an apiserver has accepted, or nil if it must be forwarded. take must not wait, and may run before Snapshot returns.
+// A caller that has asked for version 0 may get an earlier snapshot, if the feed has seen no change since that.
+func (f *Feed) Snapshot(read Read, take func(*Snapshot)) {
+	s := &f.snapshots[plainList]
+	if read.Watch {
+		s = &f.snapshots[initialEvents]
+	} else if read.gzip {
+		s = &f.snapshots[gzippedList]
+	}
+	snapshot, waits := s.findOrAwait(read.anyVersion, take)
+	if !waits {
+		take(snapshot)
+	}
+}
+
+func (s *snapshots) findOrAwait(anyVersion bool, take func(*Snapshot)) (found *Snapshot, waits bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case anyVersion && s.latest != nil && s.latest.edition != 0 && s.latest.edition == s.feed.currentEdition():
+		s.latest.users.Add(1)
+		return s.latest, false
+	case time.Since(s.failedAt) < snapshotLife:
+		return nil, false
+	}
+	s.waiting = append(s.waiting, take)
+	if !s.fetching {
+		s.fetching = true
+		go s.serveWaiting()
+	}
+	return nil, true
+}
+
+func (s *snapshots) serveWaiting() {
+	for batch := s.nextBatch(); len(batch) > 0; batch = s.nextBatch() {
+		began := time.Now()
+		snapshot, err := s.fetch()
+		took := time.Since(began)
+		if err != nil {
+			s.feed.server.Log.Debug("forwarding lists that the gateway could serve itself", "resource", s.feed.name, "because", err)
+			batch = append(batch, s.fail()...)
+		} else {
+			snapshot.users.Add(int64(len(batch)))
+			s.keep(snapshot)
+		}
+		for _, take := range batch {
+			take(snapshot)
+		}
+		pause.For(s.feed.server.ctx, min(took, lately)) // so that the apiserver rests, and the next batch is larger
+	}
+}
+
+// nextBatch also drops the last snapshot, whose room the next may need.
+func (s *snapshots) nextBatch() (batch []func(*Snapshot)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch, s.waiting = s.waiting, nil
+	s.fetching = len(batch) > 0
+	if s.fetching {
+		s.dropLocked(s.latest)
+	}
+	return batch
+}
+
+// fail returns those who wait.
+func (s *snapshots) fail() (waiting []func(*Snapshot)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waiting, s.waiting, s.failedAt = s.waiting, nil, time.Now()
+	return waiting
+}
+
+func (s *snapshots) keep(snapshot *Snapshot) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest = snapshot
+	s.expiry = time.AfterFunc(snapshotLife, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dropLocked(snapshot)
+	})
+}
+
+func (s *snapshots) dropLocked(snapshot *Snapshot) {
+	if snapshot != nil && s.latest == snapshot {
+		s.latest = nil
+		s.expiry.Stop()
+		snapshot.release()
+	}
+}
+
+// fetch tries a second apiserver if the first has fallen away.
+func (s *snapshots) fetch() (*Snapshot, error) {
+	set := s.feed.server.APIServers
+	servers := healthiest(set)
+	first := rand.N(len(servers))
+	snapshot, err := s.fetchFrom(servers[first])
+	_, refused := errors.AsType[*upstream.StatusError](err)
+	if err == nil || refused || errors.Is(err, errTooLarge) || errors.Is(err, errNoRoom) || len(servers) == 1 {
+		return snapshot, err
+	}
+	return s.fetchFrom(servers[(first+1)%len(servers)])
+}
+
+func (s *snapshots) fetchFrom(server *upstream.Server) (*Snapshot, error) {
+	f := s.feed
+	ctx, cancel := context.WithTimeout(f.server.ctx, fetchTimeout)
+	defer cancel()
+	go func() {
+		for pause.For(ctx, tickEvery) && slices.Contains(healthiest(f.server.APIServers), server) {
+		}
+		cancel()
+	}()
+	snapshot := &Snapshot{server: f.server, edition: f.currentEdition()}
+	snapshot.users.Store(1)
+	var err error
+	if s.form == initialEvents {
+		err = snapshot.readInitialEvents(ctx, f, server)
+	} else {
+		err = snapshot.readList(ctx, f, server, s.form == gzippedList)
+	}
+	if err != nil {
+		snapshot.release()
+		return nil, err
+	}
+	return snapshot, nil
+}
