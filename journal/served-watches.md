@@ -31,6 +31,9 @@ A cache built from events would have needed proof that it is current for each co
 **A feed is a row of 30 s watches,** each beside a consistent read of one absent key. The read brings the apiserver's cache to the store's version, and the bookmark before the timeout passes that on.
 Without it, a quiet feed's version would be older than the history of any apiserver that has restarted since.
 
+A bookmark first needed a feed that was current within a second. On starved cores 1 of 20 runs of a test lost one to the change between two rounds, and a node's version would have been
+two minutes old, past a busy apiserver's history. Now 5 s do, and a withheld bookmark is tried again.
+
 ## Why no right is remembered
 
 | Option | Gains | Why not |

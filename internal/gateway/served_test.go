@@ -163,7 +163,13 @@ func TestAWatchWithInitialEventsGoesOnFromItsSnapshotAndEndsWithABookmark(t *tes
 
 	brief := r.node().watch(namedSecret+"other&timeoutSeconds=2", firstVersion)
 	brief.want(t, "BOOKMARK", secret)
-	brief.want(t, "END", 0)
+	kind, version := brief.next()
+	if kind == "BOOKMARK" && version == secret { // the watch was taken over only at the apiserver's own bookmark
+		kind, _ = brief.next()
+	}
+	if kind != "END" {
+		t.Errorf("after its bookmark the watch brings %s", kind)
+	}
 }
 
 func TestASlowWatcherDelaysNobodyAndIsEndedAfterAWholeEvent(t *testing.T) {
@@ -262,6 +268,7 @@ func TestAFeedWithNoApiserverSendsNoBookmark(t *testing.T) {
 	r.awaitServed(store, 1)
 	a.kill()
 	eventually(t, "a broken feed", func() bool { return r.handler.served.Stats().BrokenFeeds == 1 })
+	time.Sleep(5 * time.Second) // for which it still counts as current
 	sendAway()
 	w.want(t, "END", 0)
 }

@@ -18,6 +18,8 @@ const (
 	// answerBytes covers an answer, its stream and its timers.
 	answerBytes   = 1280
 	bookmarkEvery = time.Minute
+	// A bookmark needs a feed that was current this lately, so that a pause of an apiserver or of the gateway costs none. One that is withheld is tried again as often.
+	bookmarkLag = 5 * time.Second
 	// A caller that takes less of a snapshot in bookmarkEvery is cut off, since it keeps all of that in memory.
 	leastProgress = 256 << 10
 )
@@ -250,10 +252,12 @@ func (a *Answer) takeNext() (found bool) {
 		a.endWatch(lost)
 	case frame != nil:
 		a.rest, a.inLog = frame, true
-	case a.bookmarkDue && a.feed.isCurrent():
+	case a.bookmarkDue && isRecent(&a.feed.currentAt, bookmarkLag):
 		a.rest, a.bookmarkDue = a.feed.bookmark(reached), false
 	case a.ending:
 		a.endWatch(false)
+	case a.bookmarkDue:
+		a.timer.Reset(min(bookmarkLag, a.untilTick()))
 	}
 	return a.rest != nil
 }
