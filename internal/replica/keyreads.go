@@ -71,7 +71,7 @@ func (r *reader) startByKey(q question) bool {
 		bar, _ = shardapi.ParsePermit(q.Body) // keysOf has checked it
 	}
 	if r.stripe != nil {
-		q.pull = r.stripe.byKey.Next()
+		q.pull, q.pulledAt = r.stripe.byKey.Next(), r.now()
 	}
 	done := func(outcome proposer.KeyReadOutcome, ok bool) {
 		q.runThrough = outcome.RunThrough

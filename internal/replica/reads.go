@@ -57,6 +57,7 @@ type question struct {
 	// These are set only for a read that settles its own keys alone.
 	passed     map[string]bool              // see state.Asker
 	pull       *rounds.Round[shardapi.Code] // a stripe's question to the ordering group
+	pulledAt   time.Duration                // when it asked for that
 	runThrough uint64                       // see proposer.KeyReadOutcome
 }
 

@@ -53,6 +53,7 @@ type stripe struct {
 	prefixKeys   resourcePrefixKeys
 	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
 	byKey        *rounds.Asker[shardapi.Code] // as fresh, but settles only the ordering group's own writes
+	getTook      atomic.Int64                 // the last that used byKey
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -110,7 +111,8 @@ func (s *stripe) run() {
 		s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true}) })
 	})
 	loops.Go(func() {
-		s.byKey.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true, ByKey: true}) })
+		gap := func() time.Duration { return topology.GapAfter(time.Duration(s.getTook.Load())) } // or busy stripes would keep the ordering leader busy
+		s.byKey.RunPaced(s.ctx, gap, 1, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true, ByKey: true}) })
 	})
 	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{}) }) })
 	loops.Go(s.mirrorLoop)
@@ -345,6 +347,8 @@ func (s *stripe) catchUp(q question) bool {
 	pull := q.pull
 	if pull == nil {
 		pull = s.fresh.Next()
+	} else {
+		defer func() { s.getTook.Store(int64(s.now() - q.pulledAt)) }()
 	}
 	if !s.awaitSignal(pull.Done) || pull.Answer != shardapi.OK {
 		return false

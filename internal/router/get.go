@@ -79,7 +79,7 @@ func (s *shard) newGetWays(source gets.Source, groups []*topology.Shard) (ways [
 	}
 	for _, group := range groups {
 		way.linearizable, way.serializable = linearizableGets(source, turns), gets.NewBatcher(serializable{source}, turns)
-		way.byKey, way.group = gets.NewBatcher(byKey{source}, turns), s.groups[group.Name]
+		way.byKey, way.group = s.getsByKey(source, turns), s.groups[group.Name]
 		way.linearizable.KeepWithin(way.group.Window)
 		way.byKey.KeepWithin(way.group.Window)
 		ways = append(ways, way)
@@ -92,6 +92,13 @@ func linearizableGets(source gets.Source, turns int) *gets.Batcher {
 		return gets.NewRoundBatcher(striped.NextRound, turns)
 	}
 	return gets.NewBatcher(source, turns)
+}
+
+func (s *shard) getsByKey(source gets.Source, turns int) *gets.Batcher {
+	if striped, ok := source.(*stripes.Client); ok && s.Class.Policy().Floods {
+		return gets.NewRoundBatcher(striped.NextKeyRound, turns)
+	}
+	return gets.NewBatcher(byKey{source}, turns)
 }
 
 func (w *getWay) batcherForRevision(prefix []byte) *gets.Batcher {

@@ -111,19 +111,20 @@ type Client struct {
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
 	settler            *rounds.Asker[settlement]
+	keyPacer           *rounds.Asker[struct{}] // see KeyRound
 }
 
 // New returns a Client, which takes over the clients of the groups. Its rounds of reads begin at least gap apart.
 func New(order Shard, stripes []Shard, gap func(pace time.Duration) time.Duration) *Client {
-	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement]()}
+	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[settlement](), keyPacer: rounds.NewAsker[struct{}]()}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent, c.unranked = make([]atomic.Bool, len(stripes)), make([]atomic.Int64, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.frontiers = newFrontierFeed(c)
 	c.running.Go(c.addUpSizes)
-	paced := func() time.Duration {
-		return max(gap(time.Duration(c.pace.Load())), topology.GapAfter(time.Duration(c.settledIn.Load())))
-	}
+	busyGap := func() time.Duration { return gap(time.Duration(c.pace.Load())) }
+	paced := func() time.Duration { return max(busyGap(), topology.GapAfter(time.Duration(c.settledIn.Load()))) }
+	c.running.Go(func() { c.keyPacer.RunPaced(c.ctx, busyGap, 1, func() (nothing struct{}) { return nothing }) })
 	c.running.Go(func() { c.settler.RunPaced(c.ctx, paced, mostSettling, c.askToSettle) })
 	return c
 }

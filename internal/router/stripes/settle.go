@@ -72,6 +72,24 @@ func (r Round) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, 
 	return r.read(ctx, number, q)
 }
 
+// A KeyRound is for gets that settle only their own keys. It asks the ordering group nothing, and only keeps the stripes' pace.
+type KeyRound struct {
+	client *Client
+	begun  <-chan struct{}
+}
+
+// NextKeyRound returns one that begins after this call.
+func (c *Client) NextKeyRound() KeyRound { return KeyRound{c, c.keyPacer.Next().Begun} }
+
+// Begun is closed once it has.
+func (r KeyRound) Begun() <-chan struct{} { return r.begun }
+
+// Borrow is the Client's, for a linearizable OpGets.
+func (r KeyRound) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	q.ByKey = true
+	return r.client.Borrow(ctx, q)
+}
+
 // settle returns a frontier after which no write is applied whose client had given up when the round began.
 func (r Round) settle(ctx context.Context) settlement {
 	select {
