@@ -1,6 +1,7 @@
 package proposer
 
 import (
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -10,44 +11,37 @@ import (
 // they go on, and overtake its writes, which it sends again. A router that is always slow is waited for, or it could never write.
 const (
 	leastBriskSlack, briskAnswers = 2 * time.Millisecond, 4
-	// So many bytes of overtaken writes may themselves be what makes a router late.
-	bulkyResends = 64 << 10
 	// A router that has missed a recall gets no other until it has answered that, or for this long.
 	longestAbsence = time.Second
-	// A router that has become slow for good is waited for again after six answers, or this long.
-	answersCountFor = 1500 * time.Millisecond
+	// An answer that takes this long has probably been sent again by TCP. That says nothing of the next, unless there is no other for longestLoss.
+	resentAnswer, longestLoss = 150 * time.Millisecond, 4 * time.Second
 )
 
 // lastAnswers are the times that a router took for its last answers to recalls or permits.
 type lastAnswers struct {
-	list  [6]struct{ took, at time.Duration }
-	count int
+	took     [6]time.Duration
+	count    int
+	latestAt time.Duration
 }
 
 func (a *lastAnswers) add(to shardapi.Stamp, now time.Duration) {
-	latest := &a.list[a.count%len(a.list)]
-	latest.took, latest.at = now-time.Duration(to), now
-	a.count++
-}
-
-// quickest leaves out those that came long before the latest. There must be one.
-func (a *lastAnswers) quickest() time.Duration {
-	latest := a.list[(a.count-1)%len(a.list)]
-	quickest := latest.took
-	for _, answer := range a.list[:min(a.count, len(a.list))] {
-		if latest.at-answer.at < answersCountFor {
-			quickest = min(quickest, answer.took)
-		}
+	switch took := now - time.Duration(to); {
+	case took < resentAnswer:
+		a.took[a.count%len(a.took)] = took
+		a.count, a.latestAt = a.count+1, now
+	case now-a.latestAt >= longestLoss:
+		a.count = 0
 	}
-	return quickest
 }
 
 // briskSlack returns how long reads wait for a router's answer, if they can do without it.
 func (p *Proposer) briskSlack(r *Router) time.Duration {
-	if r.lastAnswers.count == 0 || r.resends >= bulkyResends {
+	a := &r.lastAnswers
+	if a.count == 0 || r.starving || r.resendsLarge && r.resends > 0 {
 		return p.slack(r)
 	}
-	return min(p.slack(r), leastBriskSlack+briskAnswers*r.lastAnswers.quickest())
+	quickest := slices.Min(a.took[:min(a.count, len(a.took))])
+	return min(p.slack(r), leastBriskSlack+briskAnswers*quickest)
 }
 
 // absent reports whether the router has yet to answer a recall that reads have stopped waiting for.

@@ -28,7 +28,7 @@ func TestReadsWaitForARouterThatIsAlwaysSlowAndNotForOneThatIsLate(t *testing.T)
 			t.Error("a read waited for an answer that was late")
 		}
 	}
-	for range len(lastAnswers{}.list) {
+	for range len(lastAnswers{}.took) {
 		s.waitsForAnswer(10 * time.Millisecond)
 	}
 	if !s.waitsForAnswer(10 * time.Millisecond) {
@@ -75,5 +75,25 @@ func TestAReadOfTheFrontierLeavesAnOverdueHolderToABar(t *testing.T) {
 		if s.p.Enqueue(holder, received, s.now); s.router.overtaken-before != wanted {
 			t.Errorf("under the bar %+v, a write with %+v was overtaken %d times", bar, permit, s.router.overtaken-before)
 		}
+	}
+}
+
+func TestLostPacketsDoNotMakeReadsWaitUnlessAWriteStarves(t *testing.T) {
+	s := newRecallScene(t)
+	s.waitsForAnswer(time.Millisecond)
+	for range 2 * len(lastAnswers{}.took) {
+		if s.waitsForAnswer(200 * time.Millisecond) {
+			t.Fatal("a read waited for an answer that TCP had sent again")
+		}
+	}
+	s.p.Held(s.node, &s.router.Router, shardapi.Hold{Starving: true}, s.now)
+	if !s.waitsForAnswer(200 * time.Millisecond) {
+		t.Error("a read did not wait for a router whose write starves")
+	}
+	for range longestLoss / time.Second {
+		s.waitsForAnswer(time.Second)
+	}
+	if !s.waitsForAnswer(time.Second) {
+		t.Error("reads still overtake a router that has become far for good")
 	}
 }

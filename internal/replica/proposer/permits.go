@@ -144,6 +144,7 @@ func (p *Proposer) Released(n *consensus.Node, from *Router, l shardapi.Release,
 	if k == nil || !p.serving {
 		return
 	}
+	from.starving = l.Starving
 	if l.Heard > from.answered {
 		from.answers.add(now - time.Duration(l.Heard))
 		from.lastAnswers.add(l.Heard, now)

@@ -38,8 +38,10 @@ type recalled struct {
 	awaitedUntil       time.Duration  // 0 unless the round waits for it
 	answered, released shardapi.Stamp // the latest
 
-	missed      shardapi.Stamp // the latest that it did not answer in time
-	lastAnswers lastAnswers
+	missed       shardapi.Stamp // the latest that it did not answer in time
+	lastAnswers  lastAnswers
+	starving     bool // as it last said
+	resendsLarge bool // resends has a shardapi.LargeWrite
 
 	answers delays
 	resends int // the bytes of its overtaken writes that have yet to come again
@@ -88,6 +90,7 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 		r.answers.add(now - time.Duration(h.Stamp))
 		r.lastAnswers.add(h.Stamp, now)
 	}
+	r.starving = h.Starving
 	if h.More && p.serving {
 		p.recalls.enlist(from, now)
 	}
@@ -189,6 +192,8 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 	k.enlist(from, now)
 	overtaken := func(w pendingWrite) bool { return w.recalled() && w.stamp < k.passed }
 	size := len(received.commands)
+	large := func(w pendingWrite) bool { return w.size >= shardapi.LargeWrite && overtaken(w) }
+	from.resendsLarge = from.resendsLarge && from.resends > 0 || slices.ContainsFunc(received.writes, large)
 	if slices.ContainsFunc(received.writes, overtaken) {
 		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.passed}.Append(nil)})
 	}

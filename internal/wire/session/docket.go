@@ -35,7 +35,8 @@ type Docket struct {
 	told    shardapi.Stamp   // the last Heard that it was told
 
 	toldAt, usedAt time.Duration
-	stalled        []*Writer // wait for a permit
+	starvingUntil  time.Duration // see shardapi.Hold.Starving
+	stalled        []*Writer     // wait for a permit
 }
 
 // A heardPermit is for the writes of clients that have answered a probe which left since heardAt.
@@ -160,6 +161,7 @@ func (d *Docket) tell(now time.Duration) {
 	if a.Keeps = d.wantsPermit(now) || len(d.pending) > 0; !a.Keeps {
 		d.permit = heardPermit{}
 	}
+	a.Starving = now < d.starvingUntil
 	a.Revision, a.Abandoned, a.Asks = d.revision, d.abandoned, a.Keeps && d.permit.IsZero() && len(d.pending) == 0
 	if d.told, d.toldAt = a.Heard, now; d.conn != nil {
 		d.conn.Queue(shardapi.FrameRelease, a.Append)
@@ -207,10 +209,11 @@ func (d *Docket) admit(w *Writer, write *Write, present bool, at time.Time) (per
 	return d.permit.Permit, heard
 }
 
-// overtaken takes the news that a write's permit is below the floor.
+// overtaken takes the news that a write's permit is below the floor, or a bar.
 func (d *Docket) overtaken(write *Write) {
-	d.mu.Lock()
+	now := d.lock()
 	defer d.mu.Unlock()
+	d.starvingUntil = max(d.starvingUntil, now+write.starvesFor())
 	if write.progress.entry.permit == d.permit.Permit {
 		d.permit = heardPermit{}
 	}

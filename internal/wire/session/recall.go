@@ -119,6 +119,19 @@ func (w *Writer) release(now time.Duration) {
 	}
 }
 
+// A write starves once lists have overtaken it so often, or once if it is large. A lossy link seldom makes its router late that often in a row.
+const mostOvertakings, leastStarving = 10, time.Second
+
+// starvesFor counts an overtaking, and returns for how long reads should now wait for the write's router even if it is late, or 0.
+func (w *Write) starvesFor() time.Duration {
+	p, command := &w.progress, w.command(0)
+	p.overtakings++
+	if p.overtakings < mostOvertakings && len(command.Body)+len(command.Packed) < shardapi.LargeWrite {
+		return 0
+	}
+	return max(leastStarving, 3*p.roundTrip)
+}
+
 // adopt has writes carry a stamp from now on, unless they have a later one.
 func (w *Writer) adopt(m mark) {
 	if m.stamp > w.mark.stamp {
@@ -128,7 +141,7 @@ func (w *Writer) adopt(m mark) {
 
 // tell sends a Hold behind the writes so far.
 func (w *Writer) tell(h shardapi.Hold, now time.Duration) {
-	h.More = w.clients.parked > 0
+	h.More, h.Starving = w.clients.parked > 0, now < w.starvingUntil
 	w.conn.Queue(shardapi.FrameHold, h.Append)
 	w.unflushed++
 	w.flush(now)

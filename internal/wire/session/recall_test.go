@@ -153,3 +153,27 @@ func TestAWriteThatAStripeHasTurnedAwayHoldsNoReadsForItsSilentClient(t *testing
 		t.Errorf("the read is still held: %+v", d.account)
 	}
 }
+
+func TestARouterSaysWhenListsKeepOvertakingAWrite(t *testing.T) {
+	for size, want := range map[int]int{100: mostOvertakings, shardapi.LargeWrite: 1} {
+		s := newRecallScene(0)
+		write := aPut(patientCaller{presence.Tie{Line: s}})
+		write.Body = make([]byte, size)
+		s.w.Submit(write, nil, s.now)
+		overtakings := 0
+		for ; overtakings <= mostOvertakings && !s.holds[len(s.holds)-1].Starving; overtakings++ {
+			s.clientAnswers()
+			s.pass(time.Millisecond)
+			stamp := shardapi.Stamp(s.now)
+			s.w.Answered(s, shardapi.WriteAnswer{Seq: s.last().Command.Seq, Term: 1, Reply: shardapi.Reply{Code: shardapi.Overtaken, Body: stamp.Append(nil)}}, s.now)
+			s.w.Recalled(s, stamp+1, s.now)
+		}
+		if overtakings != want {
+			t.Errorf("a write of %d bytes starved after %d overtakings, want %d", size, overtakings, want)
+		}
+		s.pass(leastStarving)
+		if s.w.Recalled(s, shardapi.Stamp(s.now), s.now); s.holds[len(s.holds)-1].Starving {
+			t.Error("it still says so")
+		}
+	}
+}

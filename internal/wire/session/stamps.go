@@ -88,6 +88,7 @@ func (w *Writer) overtaken(write *Write, body []byte, now time.Duration) {
 	case w.options.Docket != nil:
 		w.options.Docket.overtaken(write)
 	default:
+		w.starvingUntil = max(w.starvingUntil, now+write.starvesFor())
 		w.adopt(m)
 	}
 	if w.options.Docket != nil && !write.progress.inDoubt {

@@ -86,6 +86,7 @@ type progress struct {
 
 	roundTrip   time.Duration // of its last attempt
 	reservation leftReservation
+	overtakings int // by reads of more than single keys
 
 	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
 	missed  bool // a read has overtaken it, or an answer of its caller's was of no use to it

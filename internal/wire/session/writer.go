@@ -77,11 +77,12 @@ type Writer struct {
 	urgent      bool // one of those has overtaken
 	unsent      bool // some of numbered have no attempt under way
 
-	clients clients
-	mark    mark // what writes carry at least
-	heard   marks
-	recalls []recall    // not yet released, oldest first
-	down    atomic.Bool // there is no leader, or it is Stalled. The Docket reads this
+	clients       clients
+	mark          mark // what writes carry at least
+	heard         marks
+	starvingUntil time.Duration // see shardapi.Hold.Starving
+	recalls       []recall      // not yet released, oldest first
+	down          atomic.Bool   // there is no leader, or it is Stalled. The Docket reads this
 
 	credit  credit
 	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers

@@ -95,18 +95,20 @@ type Release struct {
 	Abandoned       Permit // the latest under which it has sent a write whose outcome it will not wait for
 	Keeps           bool   // it may go on writing, and so needs the next permits
 	Asks            bool   // it has no permit that it can use
+	Starving        bool   // as in a Hold
 }
 
 // Append appends the release's encoding to b.
 func (l Release) Append(b []byte) []byte {
 	b = l.Abandoned.Append(codec.AppendInt(l.Released.Append(l.Heard.Append(b)), l.Revision))
-	return codec.AppendBool(codec.AppendBool(b, l.Keeps), l.Asks)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(b, l.Keeps), l.Asks), l.Starving)
 }
 
 // ParseRelease decodes what Release.Append wrote.
 func ParseRelease(b []byte) (Release, error) {
 	r := codec.NewReader(b)
 	l := Release{Heard: Stamp(r.Int()), Released: Stamp(r.Int()), Revision: r.Int(), Abandoned: ReadPermit(&r), Keeps: r.Bool(), Asks: r.Bool()}
+	l.Starving = r.Len() > 0 && r.Bool()
 	return l, r.Err()
 }
 

@@ -23,6 +23,9 @@ const (
 // last heard from. Reply.Body is an Overtaking, or empty if the write's permit is below the floor.
 const Overtaken Code = 96
 
+// LargeWrite is the size from which a write may itself be what makes its router late for a read.
+const LargeWrite = 32 << 10
+
 // LongestHold bounds Hold.For.
 const LongestHold = 2 * time.Second
 
@@ -45,16 +48,19 @@ type Hold struct {
 	Stamp Stamp
 	For   time.Duration // how long the reads should wait
 	More  bool          // writes still wait for their clients, so the router wants the next recall too
+	// Starving says that reads keep overtaking one of its writes, so they should wait for this router even if it is late.
+	Starving bool
 }
 
 // Append appends the hold's encoding to b.
 func (h Hold) Append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendInt(h.Stamp.Append(b), int64(h.For)), h.More)
+	return codec.AppendBool(codec.AppendBool(codec.AppendInt(h.Stamp.Append(b), int64(h.For)), h.More), h.Starving)
 }
 
 // ParseHold decodes what Hold.Append wrote.
 func ParseHold(b []byte) (Hold, error) {
 	r := codec.NewReader(b)
 	h := Hold{Stamp: Stamp(r.Int()), For: time.Duration(r.Int()), More: r.Bool()}
+	h.Starving = r.Len() > 0 && r.Bool()
 	return h, r.Err()
 }
