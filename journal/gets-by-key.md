@@ -1,12 +1,12 @@
 # Gets that settle only their key
 
-**Marks are in the product, for gets.** The other options are in `trials/`.
+**Marks are in the product, for gets.** Lists use brisk recalls, and on stripes [a bar](lists-beside-a-late-router.md). The get of `/registry/pods` has [a way of its own](a-resources-prefix.md).
+The first measurements below are of a trial on a busy machine. [Landing it](#landing-it) has those of a quiet one, and [what is left](#what-is-left).
 
 | Patch | Holds | Applies to |
 |---|---|---|
-| `trials/brisk-recalls.patch` | **Brisk recalls** alone, which keep today's promise | main |
-| `trials/gets-by-key-and-brisk-lists.patch` | Both of those, and **recalls at stripes** for lists | main |
-| `trials/gets-by-key-and-hedged-lists.patch` | The same, but it asks the stripes only when permits are slow. It differs in one function, `settleAll` | main |
+| `trials/recalls-at-stripes.patch` | The first brisk recalls, and **recalls at stripes** for lists | 0cfa28ef |
+| `trials/hedged-recalls-at-stripes.patch` | Asks the stripes only when permits are slow | That patch |
 
 ## The problem
 
@@ -28,7 +28,7 @@ Below, a **get** is any linearizable read that names only single keys, and a **w
 
 ### Marks (built, chosen for gets)
 
-`shardapi/keyreads.go` in the patch states the protocol.
+`shardapi/keyreads.go` states the protocol.
 
 1. The leader of the key's group notes a stamp for the key's hash: a **mark**. It recalls nobody. It answers once the clients' writes that it already has have run, and a quorum has confirmed it.
 2. The stamp goes back ahead of the answer. The router pings that client in the packet of the answer, so the swap that follows has its proof already.
@@ -46,12 +46,12 @@ If W was taken before the mark, G waits until it has run. No clocks are compared
 | Relays | They carry entries after the leader has taken them, and G waits for the whole log |
 | Txns | A Txn's keys are all that it puts or deletes, in any branch. A Txn that only reads, or a swap that failed, is a get if all its compares and ranges are single keys at the present revision. A Txn that both gets and writes still runs after a wide read |
 | Range deletes | Marks are hashes, so a range needs the stamp of the latest get of *any* key. It would starve, so its reservation holds the gets in its range, and the next attempt passes if that reservation is still open. A get that goes on after 2 s closes all such reservations first. Here a reservation is needed for safety |
-| Leases' ends | A Revoke, a seal, and every kind of write that is not known to change no key, has the range of all keys. Grants, keep-alives and Compact change none, and only wide reads settle them. Expiry is nobody's write. A get still waits for a Revoke in doubt, as today |
+| Leases' ends | A Revoke without an intent, a seal, and every kind of write that is not known to change no key, has the range of all keys. Grants, keep-alives and Compact change none, and only wide reads settle them. Expiry is nobody's write. A get still waits for a Revoke in doubt, as today |
 | Stripes | G goes to its stripe's leader, which marks the key, and waits until its held entries have run or been skipped, and any floor is in its log. Meanwhile it asks the ordering group for directives. That read is linearizable, so G has all range deletes and ends of leases, and a current revision. It counts there as a get of any key, which settles the ordering group's own writes. It waits for no permit. Writes to stripes carry a stamp beside their permit |
 | A change of stripes | G may have been answered by an old stripe, and W go to a new one. So a new stripe marks every key until it first finds that it has opened. That is after the switch, which is after G began |
 | Splits and imports | They make a wide read of the new shard before it opens, as today |
 | Watches' progress | It takes a wide read, as today. W's revision is at most G's or none, so a watch from G's revision cannot bring W either |
-| Bare prefixes | A key that ends in `/`, or that is no deeper than a resource under the cluster's etcd prefix, is a wide read. So is a health check, and a read at a given revision |
+| Bare prefixes | A key that ends in `/`, or that is no deeper than a resource under the cluster's etcd prefix, is a wide read. So is a read at a given revision |
 | Rolling from f84e26c8 | The two frames and the reservation's fields need version 11 on the connection. A leader marks only once 11 is in force in its group, when older routers are shut out, and until then treats a get as wide. A new router stamps its writes to any new replica from the start, so none is unstamped at the change. An old router's last writes to a stripe count as having no stamp. No stored format or rule of the state changes |
 | `recover` | As today: an overtaken write is in no log, and G waited for the others |
 
@@ -88,7 +88,7 @@ This is the design that permits replaced, and its cost was stripes times routers
 |---|---|---|
 | Every write reserves its keys first, and then pings. Gets mark nothing | The reservation is at the leader before the ping leaves, so a get either waits for it or began before the ping. A new leader needs new reservations | Two round trips for every write, read or not. It is what marks do for an overtaken write alone |
 | A floor for one router: permits name their holder, and the state skips only entries with that holder's writes | As today's floors | A permanent rule of the state and of recovery, a commit for each late router, and an entry mixes routers' writes |
-| The ordering leader names the late holders, and the reader has each stripe shut out just those by stamp | The others are accounted for by permits, and those by the plain rule | It needs a router's name across connections. **It is the next thing to try:** it asks stripes only while somebody is sick, recalls nobody there, and raises no floor |
+| The ordering leader names the late holders, and the reader has each stripe shut out just those by stamp | The others are accounted for by permits, and those by the plain rule | It needs a router's name across connections. [A bar](lists-beside-a-late-router.md) does the same without names |
 | Wide reads mark prefixes, and recall nobody | As marks | At 200 wide reads a second, most of a flood's writes would be overtaken on their way |
 | Refuse the writes of a client that is always slow | Refusing is always safe | A congested apiserver could write nothing while others read. Tests require that far clients write |
 
@@ -200,48 +200,70 @@ At 0.7 s a trip it took 6.6 s, and at 1.3 s it failed. With three trips it takes
 
 ### What the new dice found
 
-**A bug of main.** Seed 268 of `TestSeeds` never finished a change of members. A group had shrunk to one replica while a round of reads was asking its quorum. Raft counts answers only when one arrives, and no peer was left.
-So that round never ended, and every later one waited behind it: all reads that nobody vouches for, and every change of members, until the leader restarts. No answer is wrong. It has nothing to do with marks, which only changed the dice.
-The fix asks again when the members change, and numbers the questions, so that a late answer cannot confirm a newer round. `TestAReadOutlastsTheLastPeer` fails without it.
+- [A leader that was left alone never finished its round of reads.](bugs/lone-voter-reads.md)
+- [A scene with gaps passed only by its seeds,](bugs/a-second-failover-waited-for-a-gap.md) and hid a limit of the system.
+- [A new group stays down if a disk goes back during its first election.](bugs/an-old-disk-at-the-first-election.md) That is open.
+- Seed 485 of `TestRestriping` panicked in Raft as a follower stood for election. Commit 6f987611 has the fix.
+- Two rare failures were only glanced at, and are outside the seeds that CI runs. In 1 of 400 seeds of `TestGaps` a new voter stayed 200 entries behind, and the members did not settle in 30 s.
+  In 1 of 100 seeds of `TestTheLongestLogDoesNotWaitForItsTurn` the new leader takes 372 ms, since a follower leaps over one entry. Any change of the dice can bring either into CI's seeds.
 
-Three more are not fixed, and only glanced at.
+## Landing it
 
-- With marks, `TestASecondFailoverDoesNotWaitForAGapToFill` **fails on seed 3, which CI runs.** No write succeeds after `openGaps`: there has been an election, and the new leader cannot commit.
-  Over 200 seeds that scene fails in 7 with marks, and in 5 on main (43, 61, 157, 173 and 190). So on main it passes by its seeds.
-- With marks, seed 888 of `TestRestriping` puts old copies on a stripe's disks before it has ever had a leader. The stripe then says that two of three have lost data, and stays down.
-- On main at 30df70b6, seed 485 of `TestRestriping` panics in Raft's `hasUnappliedConfChanges`, as a follower stands for election: "requested index is unavailable due to compaction".
+### Does anything settle a write by a get of another key?
+
+| Who | What it reads | Verdict |
+|---|---|---|
+| The gateway | After a lost or failed swap, that object's key. Its finder reads ranges | Sound |
+| A split, an import or an export, in Keyspace | `OpMoveState` and ranges, which are wide | Sound |
+| The same, in etcd | Gets of its mark, for a revision. It never relied on etcd to settle anything, and guards each write by a compare | Sound |
+| A swap that fails | Its own compares and gets | Sound. A Txn that also writes runs after a wide read |
+| kube-apiserver: a GET, an update, a list or watch of one name | That key | Sound |
+| Its consistent list from the cache, and 1.38's GET | The resource's prefix, as a key, and then its watch's progress | Wide, **if the key is recognized** |
+
+The trial's rule missed two such keys. An aggregated apiserver has its group twice, as in `/registry/example.com/example.com/widgets`, so all leading groups are now skipped.
+And an apiserver may have another `--etcd-prefix` than the cluster. Its keys then tell nothing, but it gives every get a limit, which other clients do not. So outside the prefix, a get with a limit is wide.
+
+### What had to change
+
+- **A far client's Revoke failed in one of three runs of its test.** Gets overtook the write that decides it, and that ping brought it from 6.6 s to over its 7. A longer intent had only hidden this.
+  Gets of a lease's keys wait for its intent anyway, so that write now has no keys. It takes 5.3 or 6.6 s, where f84e26c8 took 5.3 in five runs. My first version also exempted a Revoke with `NoParts`, which has no intent. I saw that only by reading `hasIntent`.
+- **An overtaken write on stripes kept its old attempt.** If its client then paused, lists waited up to 5.5 s for it. The attempt is now forgotten.
+- **A health check is a get by key.** Each apiserver's probes had still recalled every router of the lease shard. Nothing uses its revision.
+- **Gets had lost a wide shard's pace,** which came with the routers' rounds. They have it again, and a stripe's questions to the ordering leader are a quarter of a get's time apart.
+- **A get passes other keys' writes.** The leader keeps, for 16,384 buckets of keys, the number of the last batch that wrote there. If that has run, the get waits only for a quorum's confirmation and for what is committed, and on stripes for the directives.
+  Bulk shards do without, since a batch of 256 gets nearly always has an open key. It was not timed by itself.
+  Without the check of a key, of a range, and of what is committed, `TestSeeds` objects at seeds 61, 329 and 338. `TestStriped` did not object to the first in 70 s of seeds.
+- **A busy Node.js program lost its lease.** It answers pings only when its event loop turns, so no renewal ever had a fresh proof. A renewal changes no key, so from libraries other than grpc-go it now needs none, and holds no read.
+  A late one then extends the lease, as in etcd. Such a program's puts still need two pings.
+
+A rolling upgrade from f84e26c8, back, forth and finalized, passed with impatient clients on a plain and a striped shard: 4,389 writes timed out, and the record broke no promise.
+
+### On a quiet machine
+
+32 AMD EPYC cores, with two rigs of 16 side by side (`keyspace drill rig`), TLS, and 8 s of load. The builds took turns, three runs each. Before is f6f1f2fb.
+`sick-apiserver` had its disks in memory, and `lossy-routers` on the machine's disk. Times are of a get and its swap, in ms, as median / p99.
+
+| | Before | After | etcd |
+|---|---|---|---|
+| `lossy-routers` | 30 / 112, 26 / 112, 25 / 101 | 5.8 / 66, 6.5 / 31, 6.7 / 22 | 5.2 / 15, 5.7 / 15, 6.0 / 16 |
+| `sick-apiserver` | 28 / 150, 32 / 268, 26 / 208 | 3.4 / 8.4, 3.6 / 12, 4.0 / 12 | 3.7 / 39, 4.3 / 14, 3.8 / 44 |
+| The same on four stripes | 135 / 1,393, 107 / 606, 129 / 942 | 4.4 / 15, 4.6 / 15, 4.5 / 13 | |
+| There, with no loss but a TCP stream into the other's machine | 5.2 / 9.9, 6.0 / 11, 5.5 / 10 | 4.3 / 8.2, 4.5 / 9.7, 4.5 / 9.7 | |
+
+- These gets use only marks, so the narrower promise bought this gain. The trial above shows how much of it brisk recalls alone would have.
+- With 32 lossy routers the median is 0.6 to 0.8 ms above etcd's, and **the p99 is worse than etcd's.** I did not trace why.
+- The floor is what a rig takes with nobody sick: 4 ms, and a p99 of 7 to 10 ms on stripes, with two cores for each store. So a p99 of 10 ms is met or missed by the rig's own noise on the plain shard, and missed by 3 to 5 ms on stripes.
 
 ## What is left
-
-To land marks, apply `gets-by-key.patch` and `lone-voter-reads.patch`, and then:
-
-1. Find why the scene with gaps fails, and fix the system or the scene.
-2. In `TestGetsDoNotKeepASlowStripeFromWriting`, assert that the get is in time, and keep the marker for a bare prefix. Narrow that known issue, and those about distant clients, to wide reads.
-3. Run all of CI, and each new test 20 times. **No rolling upgrade has been run.** It needs a test with impatient clients on stripes, before, during and after the finalization.
-4. Add tests with real processes: that a get passes beside a stopped writer of another key, that a batch leaves out a reserved key, that a swap after its get is not overtaken, and `settleEachCall` on stripes.
-   Count overtaken writes in a metric: nothing shows today how often it happens.
-5. Have someone else check the replaced tests, and a record of impatient clients' calls:
-   - The fault tests' checker held a write to every later read. It now holds it to every list, and to gets of its keys. Its case "after a read of another key" became "after a list", and a sound history was added.
-   - `TestAReadOfOneStripeSettlesTheWritesOfAll` became `TestAGetOfABarePrefixSettlesTheWritesOfAllStripes`. `conformance/promises.md` still has the old name.
-   - `TestTheRevisionOfAConflictSettlesOtherKeys` became `TestTheRevisionOfAReadSettlesTheKeysThatItCovers`.
-   - In the simulation, a get on stripes settles only its key, and the mix of calls has changed.
-6. Write the changelog's line: a get, or a swap that fails, settles only the writes of its own keys, so a program that read one key to settle others must read their prefix. The patch has `docs/guarantees.md`. `docs/etcd-api.md`, `docs/gateway.md`, `docs/stripes.md` and the glossary still need it.
-   Check that the gateway, import and export never settle a write by a get of another key. I did not.
-7. Time it on a quiet machine with the rig: `lossy-routers`, `sick-apiserver`, `stock-six`, and the whole rollout on many stripes. Each stripe's leader now asks the ordering leader, where each router did.
 
 These gets still wait for a client that may not be writing their key:
 
 | Case | A way out |
 |---|---|
-| An overtaken Revoke holds every get of its shard, and an overtaken range delete across stripes every get of those. kube-apiserver sends neither | Give every Revoke an intent, which already holds the reads of its own keys, and then give its write no range. For range deletes, have the stripe tell the ordering group which keys it reads |
-| A health check is a wide read, since a test says that its revision settles all | Narrow that test |
+| An overtaken Revoke of a lease without parts holds every get of its shard, and an overtaken range delete across stripes every get of those. kube-apiserver sends neither | Give every Revoke an intent. For range deletes, have the stripe tell the ordering group which keys it reads |
 | A Txn that both gets and writes runs after a wide read | Read its own keys instead |
-| A get of a key in doubt waits for its Revoke | None is needed |
-
-For wide reads, brisk recalls should follow once a flood with consistent reads has shown that they do not overtake healthy routers, and the failed calls above are explained. They have no test of their own.
-On stripes, build the option in which the ordering leader names late holders. kube-apiserver 1.38 turns gets into reads of a bare prefix, so this will matter more.
 
 Two savings for floods are untried:
 
-- A get waits for all its group's writes. It need wait only for those of its key, which one more field of the mark could tell. A batch of 256 gets will often have such a key, so those would have to be left out as reserved ones are.
+- In a bulk shard, leave the keys with open writes out of a batch, as reserved ones are, and answer the rest without a commit.
 - A stripe's leader need not confirm its quorum if the ordering group's answer names its term. That is safe only if a new leader takes no write under a stamp from before its own first report was ordered.

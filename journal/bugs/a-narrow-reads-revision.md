@@ -21,3 +21,5 @@
 their median was 1.4 to 2.0 s, from 9 to 16 ms, and 12% were refused in a run of 15 s. Renewals and other flows' conflicts were served. [More turns cost the renewals too much](failed-swaps-queue-for-turns.md).
 
 **Tests.** `TestNoReadAtTheRevisionOfAHealthCheckMissesAPut` failed before in all four cases. `TestTheRevisionOfAConflictSettlesOtherKeys` failed too.
+
+**Since then** the promise was narrowed to reads that cover the key, so both [settle only their own](../gets-by-key.md) again, with their real revision.

@@ -18,8 +18,8 @@ begins its faults just then. It passed 1,000 seeds, with 3,772 of them.
 
 - In all but one, a snapshot had truncated the new leader's log up to its last entry. A leap goes to the last entry that a quorum holds, one before that, and the leader no longer had it.
   The simulation truncates like that at random. The product keeps 10 s of entries unless its disk is crowded, so the scene now keeps one second. I first meant to keep the log from that entry on in the product, but a crowded disk overrules that too.
-- In the other, both whole replicas ended with an entry that was never committed, so they got no tail. That was the system's fault. A tail may now replace entries of earlier terms than its first: a later leader lacked those, so none was committed.
+- In the other, both whole replicas ended with an entry that was never committed, so they got no tail. That is a limit of the system, and it stands: the scene now fails in 1 of 400 seeds.
 
-It now passes 400 seeds of 400.
-
-**Cost.** None outside such an election. Not measured.
+**My fix for that was unsafe, and was in main for a quarter of an hour.** [It](../trials/tail-over-uncommitted-entries.patch) let a tail replace entries of earlier terms than its first, since a later leader had lacked those.
+The scene then passed 400 seeds, and the rest of the simulation did not object. An independent reader found what my proof had missed. The leader of the asker's *present* term may have sent it that older entry, and counted its acknowledgment.
+That leader's next heartbeat then commits whatever stands at that index. `tail_test.go` in package `consensus` has the case. A sound version must at least move the asker to a new term before it drops anything.
