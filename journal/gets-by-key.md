@@ -254,6 +254,21 @@ A rolling upgrade from f84e26c8, back, forth and finalized, passed with impatien
 - With 32 lossy routers the median is 0.6 to 0.8 ms above etcd's, and **the p99 is worse than etcd's.** I did not trace why.
 - The floor is what a rig takes with nobody sick: 4 ms, and a p99 of 7 to 10 ms on stripes, with two cores for each store. So a p99 of 10 ms is met or missed by the rig's own noise on the plain shard, and missed by 3 to 5 ms on stripes.
 
+### Floods on that machine
+
+One build, with marks turned off and on, in turn, through `scripts/compare-drill.sh` with 5 s of flood. Times are in ms. The host withheld up to 3.5 cores, and both loads were more than the store could take, so the runs differ much.
+
+| | `stock-six`: off | On | `stripes`: off | On |
+|---|---|---|---|---|
+| Thousands stored a second | 22.9, 22.2, 30.8 | 23.8, 26.8, 31.8 | 134, 123, 135 | 124, 140, 139 |
+| Stored and delivered | 20.5, 20.2, 29.4 | 22.1, 24.5, 31.0 | 134, 123, 135 | 124, **77, 73** |
+| Median write | 1,434, 1,458, 1,106 | 1,434, 1,393, 1,106 | 485, 565, 434 | 287, 246, 207 |
+| p99 to deliver | 2,441, 2,671, 1,491 | 2,507, 1,901, 1,335 | 2,654, 2,671, 1,417 | 1,499, **3,588, 4,227** |
+| µs of CPU for an event | 105, 88, 74 | 81, 76, 69 | 94, 91, 89 | 95, 90, 98 |
+
+No answer was wrong. The lease gate was missed in every run of `stock-six`, and in the first of `stripes` with marks, when the most was withheld.
+Stock clients are no slower. On three stripes a write takes half as long, but **in two runs the watcher of all Events fell further behind.** Those are the runs that stored most. I did not find the cause, and did not run the rollout on a plain shard.
+
 ## What is left
 
 These gets still wait for a client that may not be writing their key:

@@ -38,7 +38,7 @@ The simulation plays it, and passed 500 seeds each of `TestStriped` and `TestRes
 |---|---|
 | A client's patience grows fourfold with each miss | A client that turns slow took three round trips for a write, and its test allows two. Dropped |
 | The quickest of six answers within 1.5 s, and full patience once 64 KiB are overtaken | The measurements below. At 20% loss a router's last answers are often all resent, and a few pods make 64 KiB. So some lists still waited for hundreds of milliseconds |
-| Answers over 150 ms count only after 4 s without a quicker one. Full patience only for one write of 32 KiB, or one that has been overtaken ten times | In the product. The second part also closes a hole of the first rule: a write that takes longer to send than the brisk wait could starve beside lists |
+| Answers over 150 ms count only after 4 s without a quicker one. Full patience only for one write of 32 KiB, or one that has been overtaken ten times | In the product, and **not yet timed.** The second part also closes a hole of the first rule: a write that takes longer to send than the brisk wait could starve beside lists |
 | Wait for a slow router only when it starves | Not built. A far apiserver's writes would take a second, and so would those of every router in a flood |
 
 ## Measured
