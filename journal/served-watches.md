@@ -86,3 +86,17 @@ A quiet machine with 32 AMD EPYC cores, Kubernetes 1.34.3, three runs of each bu
 
 We had counted 10 µs for the cipher and the socket, and aimed at 20. A profile gave 12.7 µs for the write, which on loopback includes the receiver's TCP, and 5 µs for AES-GCM.
 We had forgotten the third part: Go's client answers each such event with a WINDOW_UPDATE, and that read takes 7.5 µs. It cannot be put off, since a Lease comes on the same connection.
+
+## Faults, in small drills
+
+Two gateways and two apiservers, on a busy machine, one run of each size. No answer was wrong. A drill of 1,000 nodes was cut off by our own timeout before its report, so that size is still to be measured.
+
+| Case | 60 nodes, 3,108 watches | 40 nodes, 2,096 watches |
+|---|---|---|
+| An apiserver is killed | 27 broke, and none listed again | None broke |
+| A gateway restarts | 10 listed again | |
+| All apiservers freeze | 3 listed again. Nodes were still moving to the restarted gateway | 20 broke, and 4 listed again |
+
+We did not trace the 27 and the 20. Each is about half the number of nodes, which points to the pods' watches, since those are not served.
+The apiservers held about 240 watches in all at 60 nodes, and 200 at 40. Most are the control plane's own and the 18 feeds: a node keeps one, that of its pods.
+The feeds' consistent reads count as lists there, about 18 a minute for each gateway.
