@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
 	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 )
 
@@ -17,6 +18,8 @@ type Case struct {
 	Events  bool          `json:"events"`   // the nodes send Events of made-up pods, at the Load's rate
 	Rollout bool          `json:"rollout"`  // a Deployment gets an image that crashes, until the trouble ends
 	Agents  bool          `json:"agents"`   // an agent on each node reads in a loop
+	// AgentPath is what the agents read, or "" for the Load's.
+	AgentPath string `json:"agent_path,omitempty"`
 	// Fault begins a fifth of the way into the trouble, and lasts until its end.
 	Fault plane.Fault `json:"fault,omitzero"`
 }
@@ -29,6 +32,11 @@ var troubles = map[string]Case{
 	EventsCase:          {Events: true},
 	"rollout":           {Rollout: true},
 	"agents":            {Agents: true},
+	"cached-agents":     {Agents: true, AgentPath: "/api/v1/pods?resourceVersion=0"},
+	"paging-agents":     {Agents: true, AgentPath: "/api/v1/pods?limit=500"},
+	"selecting-agents":  {Agents: true, AgentPath: "/api/v1/pods?labelSelector=no-pod-has-this"},
+	"uncached-agents":   {Agents: true, AgentPath: "/api/v1/events"}, // of which no apiserver has a cache
+	"custom-agents":     {Agents: true, AgentPath: fleet.WidgetsPath},
 	"frozen-apiservers": {Fault: plane.Fault{Action: plane.Pause, Victim: "apiservers"}},
 	"killed-apiserver":  {Fault: plane.Fault{Action: plane.Kill, Victim: "apiserver"}},
 	"restarted-gateway": {Fault: plane.Fault{Action: plane.Restart, Victim: "gateway"}},
@@ -57,6 +65,10 @@ func ParseCase(text string, flood time.Duration, fault plane.Fault) (c Case, err
 			return c, fmt.Errorf("the case %q has two faults, and may have one", text)
 		case trouble.Fault != plane.Fault{}:
 			c.Fault = trouble.Fault
+		case trouble.Agents && c.Agents:
+			return c, fmt.Errorf("the case %q has two kinds of agents, and may have one", text)
+		case trouble.Agents:
+			c.AgentPath = trouble.AgentPath
 		}
 		c.Events, c.Rollout, c.Agents = c.Events || trouble.Events, c.Rollout || trouble.Rollout, c.Agents || trouble.Agents
 	}

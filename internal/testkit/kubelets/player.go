@@ -150,7 +150,9 @@ func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time
 	}
 	undone := make(chan struct{})
 	do(c.Events, func() { p.nodes.Flood(ends) })
-	do(c.Agents, func() { p.nodes.RunAgents(ends) })
+	do(c.Agents, func() {
+		p.nodes.RunAgents(fleet.AgentOrders{Path: cmp.Or(c.AgentPath, p.Load.Pods.AgentPath), Until: ends})
+	})
 	do(p.hasPods() && !p.OnlyNodes, func() { p.operator.Work(ctx, undone) })
 	if c.Fault != (plane.Fault{}) {
 		all.Go(func() error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -117,6 +118,9 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 	err = nodes.Join(ctx)
 	if err == nil && o.hasPods() {
 		err = p.startPods(ctx)
+	}
+	if err == nil && slices.ContainsFunc(o.Cases, func(c Case) bool { return c.AgentPath == fleet.WidgetsPath }) {
+		err = nodes.MakeWidgets(ctx)
 	}
 	if err != nil {
 		nodes.Close()

@@ -182,9 +182,9 @@ func (f *Fleet) order(ctx context.Context, crew *crewProcess, first int) (err er
 	return crew.call("Join", o, nil)
 }
 
-// RunAgents has an agent on each node read in a loop until then.
-func (f *Fleet) RunAgents(until time.Time) {
-	f.inEachCrew(func(c *crewProcess) error { return c.call("RunAgents", until, nil) })
+// RunAgents has an agent on each node read in a loop.
+func (f *Fleet) RunAgents(o AgentOrders) {
+	f.inEachCrew(func(c *crewProcess) error { return c.call("RunAgents", o, nil) })
 }
 
 // Backlog adds up that of all nodes.
