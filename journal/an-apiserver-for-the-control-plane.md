@@ -10,6 +10,9 @@ One reserved apiserver would be a single point of failure, and a kubeconfig has 
 So an HAProxy beside each controller manager prefers the reserved ones, uses another while none is ready, and ends those connections when one returns.
 With a real controller manager and scheduler, neither lost its leadership through a kill and a return (one run).
 
+My first file offered only ready apiservers. But none is ready while the default shard is down, so the controller manager could not have renewed its own Lease, which is in another shard.
+A second backend now takes any apiserver that shakes hands.
+
 The price: any apiserver can get the controller manager, so all keep `--watch-cache-sizes`. And a return to a restarted apiserver can make informers list again. That was not measured at size.
 
 ## What direct writes must know of it

@@ -3,11 +3,16 @@ package kubernetes
 import (
 	"context"
 	"fmt"
+	"io"
+	"log"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,19 +76,60 @@ rules: [{apiGroups: [''], apiVersions: [v1], resources: [configmaps], operations
 	}
 }
 
-// controlPlaneReturnsToItsAPIServer runs the shipped file of HAProxy, and restarts the reserved apiserver.
-func (d *directTest) controlPlaneReturnsToItsAPIServer(t *testing.T) {
+// startControlPlanesHAProxy runs the shipped file in front of two URLs, and returns its address.
+func startControlPlanesHAProxy(t *testing.T, reserved, shared string) (address string) {
 	needHAProxy(t)
 	shipped, err := os.ReadFile("../../deploy/haproxy-control-plane.cfg")
 	must(t, err)
-	address := "127.0.0.1:" + freePort(t)
-	reserved, shared := strings.TrimPrefix(d.plane.apiservers[reservedAPIServer], "https://"), strings.TrimPrefix(d.plane.apiservers[sharedAPIServer], "https://")
+	address = "127.0.0.1:" + freePort(t)
+	reserved, shared = strings.TrimPrefix(reserved, "https://"), strings.TrimPrefix(shared, "https://")
 	runHAProxy(t, strings.NewReplacer("127.0.0.1:6440", address, "10.0.3.10:6443", reserved, "10.0.1.10:6443", shared, "10.0.2.10:6443", shared).Replace(string(shipped)), address)
+	return address
+}
+
+func TestTheControlPlaneKeepsAnAPIServerWhileNoneIsReady(t *testing.T) {
+	t.Parallel()
+	start := func(name string, unready *atomic.Bool) *httptest.Server {
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" && unready.Load() {
+				w.WriteHeader(http.StatusInternalServerError)
+			}
+			fmt.Fprint(w, name)
+		}))
+		server.Config.ErrorLog = log.New(io.Discard, "", 0) // HAProxy's checks reset their connections
+		server.StartTLS()
+		t.Cleanup(server.Close)
+		return server
+	}
+	var reservedUnready, sharedUnready atomic.Bool
+	reserved, shared := start("reserved", &reservedUnready), start("shared", &sharedUnready)
+	address := startControlPlanesHAProxy(t, reserved.URL, shared.URL)
+	awaitCallsAt := func(name string) {
+		eventually(t, patience, "calls to reach the "+name+" apiserver", func() bool {
+			response, err := reserved.Client().Get("https://" + address)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			return err == nil && string(body) == name
+		})
+	}
+	awaitCallsAt("reserved")
+	reservedUnready.Store(true)
+	awaitCallsAt("shared")
+	sharedUnready.Store(true)
+	awaitCallsAt("reserved")
+}
+
+func (d *directTest) controlPlaneReturnsToItsAPIServer(t *testing.T) {
+	reserved, shared := d.plane.apiservers[reservedAPIServer], d.plane.apiservers[sharedAPIServer]
+	address := startControlPlanesHAProxy(t, reserved, shared)
 
 	// An apiserver tells a caller of /api its own port.
 	client := kubernetes.NewForConfigOrDie(&rest.Config{Host: "https://" + address, QPS: -1, Timeout: 10 * time.Second, TLSClientConfig: d.admin})
 	awaitCallsAt := func(apiserver string) {
-		_, port, err := net.SplitHostPort(apiserver)
+		_, port, err := net.SplitHostPort(strings.TrimPrefix(apiserver, "https://"))
 		must(t, err)
 		wanted := regexp.MustCompile(fmt.Sprintf(`"serverAddress":"[\d.]+:%s"`, port))
 		eventually(t, patience, "calls to reach "+apiserver, func() bool {
