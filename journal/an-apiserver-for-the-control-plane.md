@@ -42,3 +42,8 @@ In `TestPodsAndTheControlPlane`, a webhook holds 80 writes of such a pod and 80 
 
 The new level lends nothing, so every other level loses a seventh of its slots. Administrators are exempt, and not in that level, since they must be able to delete a webhook that holds up the controllers.
 Slots would not have saved the large run, whose apiserver lacked memory and CPU.
+
+## Left
+
+- No flag for `--http2-max-streams-per-connection` is advised, since none was measured. An apiserver's default of 100 once made a gateway hold 1,500 connections. With served watches, an apiserver had 3,800 watches at 45,000 nodes, which fit in 38. Pods' watches are forwarded, so measure it again with those.
+- The drill has the agents' storm in five more shapes: `--case cached-agents,paging-agents,selecting-agents,uncached-agents,custom-agents`. They have been tried only on eight nodes, and `cached-agents` not at all, so there are no figures for them yet.
