@@ -38,7 +38,7 @@ The simulation plays it, and passed 500 seeds each of `TestStriped` and `TestRes
 |---|---|
 | A client's patience grows fourfold with each miss | A client that turns slow took three round trips for a write, and its test allows two. Dropped |
 | The quickest of six answers within 1.5 s, and full patience once 64 KiB are overtaken | The measurements below. At 20% loss a router's last answers are often all resent, and a few pods make 64 KiB. So some lists still waited for hundreds of milliseconds |
-| Answers over 150 ms count only after 4 s without a quicker one. Full patience only for one write of 32 KiB, or one that has been overtaken ten times | In the product, and **not yet timed.** The second part also closes a hole of the first rule: a write that takes longer to send than the brisk wait could starve beside lists |
+| Answers over 150 ms count only after 4 s without a quicker one. Full patience only for one write of 32 KiB, or one that has been overtaken ten times | In the product, and timed only on a busy machine. The second part also closes a hole of the first rule: a write that takes longer to send than the brisk wait could starve beside lists |
 | Wait for a slow router only when it starves | Not built. A far apiserver's writes would take a second, and so would those of every router in a flood |
 
 ## Measured
@@ -58,8 +58,11 @@ So the healthy apiserver gets `/registry/pods`, and then swaps. Times are in ms,
 - **The sick apiserver pays.** On stripes its own median went from 268 to 428 ms, to 440 to 811. None of its writes failed.
 - Pauses had cost little before, since a write is seldom waiting for its ping when one begins. The trial's 48 ms was its busy machine.
 
+The last rule was run only on four cores of a busy machine, with the same loss. The plain shard gave 2.9 / 56, 4.2 / 72 and 3.4 / 152, and four stripes 18 / 371, 18 / 410 and 70 / 676. So **it has not cured the tail on stripes.**
+
 ## What stands in the way
 
+- I have not traced what the slowest lists on stripes wait for. Count, at the ordering leader, why each read that waits over 50 ms does.
 - A router whose link is always full delays every list by its round trip. That is the limit above, and only starving its writes would end it.
 - A router that has acknowledged a permit and then loses its release is found late only at the next permit, up to 20 ms on.
 - A router looks at its clients' patience every 5 ms, so a pause costs up to 7 ms and not 2.
