@@ -22,6 +22,7 @@ A consistent read must have every change that its writer, or the history, had se
 | The version of a list, within what the request demands, and when bookmarks come | Two apiservers differ in the same way |
 | For a watch from version 0, Kubernetes 1.34 marks the end of the first objects, and the gateway may not | The caller has not asked for the mark. I had not expected it, and it made 110 false alarms in the first run |
 | A 403 while an apiserver restarts | It is that apiserver's own answer. It listens a second before it serves, and has yet to read the roles. A request whose dial began in that second reaches it, though another is ready. One read in about 25,000 met this |
+| A 429 at rest | The manual's limit: a user's lists wait 10 s for a turn, and the test sends 150 requests at once. Three of nine runs with the patch below met it. I had overlooked that, so the test now counts these apart, and fails if they pass a fifth |
 | The audit log has a served list with one more label, and a served watch as short | The manual says so. The user, resource and name are checked for each read |
 
 ## What it and other tries found
@@ -35,6 +36,8 @@ All ran on three cores of a busy machine.
 | A real kubelet and kube-proxy, with and without `WatchListClient`. Each apiserver was killed, both were frozen for 20 s, the gateway was killed, and both restarted | Volumes and iptables rules were current within 5 s each time. Ten of their watches were served |
 | A second node asked for the first one's Secret, ConfigMap and Node in 198 ways, with repeated, escaped and conflicting selectors and paths, while those changed | Nothing leaked, and each read that brought an object was in the audit log. In my first run a header kept all of them from being served, so that run proved nothing |
 | Rights were revoked while others watched the same objects | The next request was refused in every form, and open watches ended at their timeout |
+| Both apiservers were killed, and a third changed some objects meanwhile | No wrong list or event in nine runs. This is `trials/reads-while-all-apiservers-restart.patch`. It belongs in the test once it has run twenty times |
+| The store was restored beneath the feeds, with and without a restart of the apiserver | Served watches ended within a second or so, and versions from before got 410 |
 
-**Not tried:** the bound of an hour on a watch, and a restore of the store beneath the feeds. Both were only read.
+**Not tried:** the bound of an hour on a watch, which was only read.
 By reading, an authorization webhook that judges label selectors sees the gateway's extra label on a served list. One that allows any list with some selector would then allow one with none. We know of no such policy.

@@ -78,3 +78,6 @@ Every test file that lost a line was read. None gained a skip, a replay or a ret
 | Two tests of watches that move | Their mocks send real events | As strict, and the first now also forbids a break |
 | `TestOtherCallsWaitInTurn` | 20 users for one | As strict. One user's gets now meet an earlier gate, which has tests of its own |
 | `TestOnlyComparedAndAcceptedReleasesPass`, a header that is too long, and the storage suite | New rules, and a move | As strict. The suite calls the same cases |
+| A health check's settling, up to 6292c15e | It settles only its own key | Justified by the same narrower promise |
+| The striped simulations | Odd seeds have the class normal | It covers the new path, and halves the seeds of the class bulk |
+| Two tests of one service account's reads | The mock answers once the callers have left | Justified, since past its budget of resets a request keeps its turn. They no longer show that a hang-up alone gives a turn back |

@@ -78,3 +78,8 @@ They covered plain and striped shards, eleven routers, changes of stripes, a mix
 
 The first run had one delete that no call explained. The checker then matched each delete to the call in doubt that had ended last, which can take a later delete's only candidate. It now takes the one that ended first.
 That record was not kept, so the cause is inferred. The nine later runs, two of them with the same flags, had none.
+
+Three more runs, with 197,877 calls, held on adb66516, where a get passes other keys' writes.
+
+**One wrong answer was found by reading, before it was released.** 5621da9d let a tail replace entries that the leader of the present term had been told were stored. That leader's next heartbeat could then commit the wrong entry.
+No record could be expected to meet that order of messages, but a script of three messages shows it: `TestATailReplacesNoEntryThatALeaderStillCountsOn`. The change was taken back.

@@ -46,6 +46,7 @@ func (r *readsTest) sameAnswersAtRest(t *testing.T) {
 	var comparing errgroup.Group
 	comparing.SetLimit(150)
 	compared := 0
+	var refused atomic.Int64
 	compare := func(q query, accept string, f form, version int64) {
 		compared++
 		c, gateway := r.callers[q.user], compared%2
@@ -53,7 +54,9 @@ func (r *readsTest) sameAnswersAtRest(t *testing.T) {
 			wanted := make(chan string)
 			go func() { wanted <- answerText(t.Context(), q, c.apiservers[0], accept, f, version) }()
 			got, want := answerText(t.Context(), q, c.gateways[gateway], accept, f, version), <-wanted
-			if got != want {
+			if strings.HasPrefix(got, "429 ") { // one user sends so many that some may wait too long for a turn
+				refused.Add(1)
+			} else if got != want {
 				return fmt.Errorf("for %q of %v at version %d, the gateway gave\n%.3000s\nand the apiserver\n%.3000s", f, &history{query: q, accept: accept}, version, got, want)
 			}
 			return nil
@@ -82,7 +85,10 @@ func (r *readsTest) sameAnswersAtRest(t *testing.T) {
 		}
 	}
 	must(t, comparing.Wait())
-	t.Log(compared, "requests had the same answers")
+	t.Log("of", compared, "requests,", refused.Load(), "got 429, and the rest had the same answers")
+	if int(refused.Load()) > compared/5 {
+		t.Error("too few were compared")
+	}
 }
 
 var (
