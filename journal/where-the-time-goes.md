@@ -137,3 +137,7 @@ Every renewal was stored, no node was marked, and no answer was wrong. The hosts
 
 **What stands in the way.** A gateway cannot see a queue on its own link, so it lets Events fill it ahead of Leases. Renewals' own times would not do as the signal: when the lease shard is slow for another reason, every gateway would shed Events for nothing.
 The round trip of its nodes' connections would, and [fan-out](served-watches.md#fan-out-on-a-full-link) already reads that. It is the next thing to build. After it come the 12 ms between a router and the commit, and the 58 ms that an Event waits in six stripes' timers.
+
+## The last question of this stage
+
+The second run lacked a quarter of its nodes, and its hosts were starved. So the whole job has yet to be played on the new design: 60,000 nodes, with the two faults, on the 56 least starved of 60 machines.
