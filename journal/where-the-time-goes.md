@@ -141,3 +141,52 @@ The round trip of its nodes' connections would, and [fan-out](served-watches.md#
 ## The last question of this stage
 
 The second run lacked a quarter of its nodes, and its hosts were starved. So the whole job has yet to be played on the new design: 60,000 nodes, with the two faults, on the 56 least starved of 60 machines.
+
+## Third run: e3f5abfd, at full size
+
+**No node was marked, and no renewal failed,** though an apiserver was killed and a gateway's machine cut off 90 s into the flood. **But the promise of 100 ms was broken by far, and the drill reported one wrong answer.**
+
+| Phase | The limit | Half the parts | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Register | 27 s | 61 s | 206 s | 345 s | They waited at the gateways behind the first parts' pods, which were opening their watches. One node could not list its pods for two minutes, so its part was started again |
+| Start 60,000 pods, counted from the first registration | 65 s | 305 s | 341 s | 375 s | That part |
+| Undo 6,000 pods | 62 s | Over 130 s | | | One part had finished when the drill gave up. The scheduler had half its machine. Every watch and status was right at the final check |
+
+| In the 90 s before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the node | 7 ms | 129 ms | **3,539 ms** |
+| At the gateway | 5 ms | 45 ms, the mean | Under 1 s |
+| Its commit | 3 ms | 11 ms | Under 32 ms |
+| An Event | 11 ms | 138 ms | 1,589 ms |
+| A healthy pod's status, over the whole run | 30 ms | 270 ms | 6,193 ms |
+| Events a second, over the whole flood | 153,000 offered | 114,000 stored, 90,000 delivered | |
+| Status patches a second | About 5,000 | 1,180 | |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 59 | 22 | 0 | 4 | 16 | Statuses, 8,700 lists and watches a second, and the drill's own watches of Events and Leases. They used up to 24 GB |
+| Gateways, with routers | 26 | 31 | 0 | 6 | 37 | **Each tunnel took 0.89 of its one core,** for 42 MB a second outwards. With Events alone it had been 0.74, for 16 MB |
+| Stores | 18 | 27 | 7 | 8 | 40 | An event stripe's commit took 55 ms. A pod's get took 50 ms at the apiserver, where it had taken 316 |
+| Nodes | 47 | 33 | 0 | 6 | 14 | **Cores.** Some task waited for one 75% of the time |
+| Controller manager; scheduler | 30; 45 | 8; 7 | 0 | 22; 1 | 39; 48 | |
+
+**The wait has moved from the apiservers to the path between nodes and gateways.** Two thirds of a typical renewal, and most of the tail, lie outside the gateway. Both ends of that path were full, and this run cannot divide the blame between them.
+84,000 watches broke before any fault, in bursts like those of a lost connection, and then listed again. The next run needs twice the machines for the nodes, or for the gateways, one at a time.
+
+What is ours to change:
+
+1. **A gateway does not shed Events when its own link queues,** as [above](#events-alone-98e26836). It refused 16 a second here.
+2. **Nodes that arrive are slower than they were.** The first run's parts all registered within 66 s. Here one part alone took 99 s, while others' pods were still starting. The gate for arrivals was seen at its least, 8 seats, with 1,160 requests waiting.
+3. **The lease shard had three leaders within a minute** before the faults. The cause was not traced.
+4. **Seven watches of Events lost their place,** so 2.4 million stored Events were never delivered. Such a watcher is told that its revision is compacted, and the drill's does not list again.
+
+### The wrong answer
+
+For one pod the drill said, at each of 54 final checks: "the deletion was acknowledged, and a later list has the pod". **I believe that the drill is wrong, but have not shown it.**
+
+Its kubelet takes a 404 to its DELETE for an acknowledgement, and never tries again. As I remember Kubernetes' NodeRestriction, it looks a pod up in the apiserver's own informer, and answers 404 if that has yet to see it.
+Some apiservers' informers were far behind: nodes got 403 for their own pods 16,605 times, three of them in that part's last sample. And 596 requests for a pod's token got 404, as 88 had in the first run, before gets by key.
+The node's own watch had not brought a deletion either, so the pod had probably never been deleted.
+
+The other explanation is that a get missed a key, or that a delete was lost. No other check of the run saw either, nor did the clients' record of 515,000 calls.
+To settle it, the drill must keep a DELETE's 404 apart from a GET's and from a success, and try again after the first, as a kubelet does.
