@@ -70,7 +70,7 @@ func (s *shard) withParts(ctx context.Context, lease gatheredLease, keys map[str
 		return lease.ended(), nil
 	}
 	for i, part := range parts {
-		if part.Fate != shardapi.PartHeld {
+		if !s.leases().HasKeysOf(lease.facts, part) {
 			continue
 		}
 		if lease.Keys = append(lease.Keys, keys[lease.facts.Parts[i].Shard]...); part.Kind == shardapi.OpenPart {
