@@ -278,4 +278,5 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [timing-c73c3d8c](timing-c73c3d8c.md): They were timed again with the later fixes, and cost a few percent of CPU.
 - [timing-a2c29a8e](timing-a2c29a8e.md): These are all the timed runs of an earlier commit, the disturbed ones too.
 - [timing-29497ab6](timing-29497ab6.md): These are all the runs behind the manual's figures.
+- [timing-221207f6](timing-221207f6.md): It was timed in turn with f84e26c8 and the first version, and under faults with 1,000 nodes.
 - [earlier-figures](earlier-figures.md): These figures left the manual.
