@@ -58,3 +58,20 @@ func (shards Shards) timePart(ctx context.Context, part shardapi.LeasePart, home
 	}
 	return shards.end(ctx, part)
 }
+
+// isSuccessor reports whether a holder has an open part of this very grant in place of the listed one.
+func (h Home) isSuccessor(lease shardapi.LeaseFacts, listed shardapi.LeasePart, held shardapi.LeaseFacts) bool {
+	return held.Kind == shardapi.OpenPart && held.Number != listed.Number && held.Home == h.Name && held.Grant == lease.Grant
+}
+
+// endSuccessors follows a Revoke's end of untimed parts. If timePart replaced one first, its keys are in a part that the home will now never list.
+func (h Home) endSuccessors(ctx context.Context, lease shardapi.LeaseFacts, untimed []shardapi.LeasePart) error {
+	return each(untimed, func(_ int, part shardapi.LeasePart) error {
+		held, _, err := h.Shards.look(ctx, part)
+		if err != nil || !h.isSuccessor(lease, part, held) {
+			return err
+		}
+		part.Number = held.Number
+		return h.Shards.end(ctx, part)
+	})
+}
