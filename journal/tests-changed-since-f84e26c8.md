@@ -81,3 +81,8 @@ Every test file that lost a line was read. None gained a skip, a replay or a ret
 | A health check's settling, up to 6292c15e | It settles only its own key | Justified by the same narrower promise |
 | The striped simulations | Odd seeds have the class normal | It covers the new path, and halves the seeds of the class bulk |
 | Two tests of one service account's reads | The mock answers once the callers have left | Justified, since past its budget of resets a request keeps its turn. They no longer show that a hang-up alone gives a turn back |
+
+## A Revoke and another key's get
+
+`TestTheRevisionOfAnyReadSettlesACanceledRevoke` took a revision from a get of another key. Since [gets settle only their key](gets-by-key.md), that promises nothing, and the test failed once on busy cores, after passing twice in CI.
+It is now `TestTheRevisionOfAnyListSettlesACanceledRevoke`, which takes the revision from a list that does not cover the key. `TestAReadOfItsKeySettlesACanceledRevoke` has the get.

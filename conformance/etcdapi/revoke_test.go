@@ -46,7 +46,7 @@ func revokeOnce(ctx context.Context, client *clientv3.Client, id clientv3.LeaseI
 	return err
 }
 
-func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
+func TestTheRevisionOfAnyListSettlesACanceledRevoke(t *testing.T) {
 	client := startStripedEvents(t).Client("")
 	for _, prefix := range keysByHolder {
 		var found []string
@@ -56,7 +56,7 @@ func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(time.Duration(i)*100*time.Microsecond, cancel)
 			_ = revokeOnce(ctx, client, id) // the reads tell
-			revision := get(t, client, prefix+"-other").Header.Revision
+			revision := get(t, client, prefix+"-other", clientv3.WithPrefix()).Header.Revision // a get of another key would settle only that
 			if get(t, client, key, clientv3.WithRev(revision)).Count > 0 {
 				found = append(found, key)
 			}
