@@ -55,7 +55,7 @@ func TestTheRevisionOfAnyListSettlesACanceledRevoke(t *testing.T) {
 			id := leaseWith(t, client, key)
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(time.Duration(i)*100*time.Microsecond, cancel)
-			_ = revokeOnce(ctx, client, id) // the reads tell
+			_ = revokeOnce(ctx, client, id)                                                    // the reads tell
 			revision := get(t, client, prefix+"-other", clientv3.WithPrefix()).Header.Revision // a get of another key would settle only that
 			if get(t, client, key, clientv3.WithRev(revision)).Count > 0 {
 				found = append(found, key)

@@ -16,3 +16,4 @@ In between, a call that goes by the home's list finds that the listed part is go
 Only a Revoke that has met an untimed part makes the further read.
 
 **Left.** The Revoke's fix has no test that forces the order: the model of `leaseparts` has no untimed parts. If its router dies between the two ends, the successor's keys last until their TTL.
+A second reader found that TimeToLive's first form of this also took a later grant's part for a successor.

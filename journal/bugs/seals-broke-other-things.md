@@ -21,7 +21,7 @@ That left the wrong answer for a seal that lasts over 0.5 s. [A later fix](a-rev
 
 **Cost.** While such Revokes run, the shard's linearizable reads wait for them: the slowest of those 651 took 82 ms, on a busy machine.
 
-**Test.** `TestTheRevisionOfAnyReadSettlesACanceledRevoke`.
+**Test.** `TestTheRevisionOfAnyListSettlesACanceledRevoke`.
 
 ## An outage of the default shard stops lists of Events
 

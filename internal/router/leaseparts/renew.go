@@ -56,7 +56,7 @@ func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
 // HasKeysOf reports whether the keys that a holder has under a lease's ID are that lease's, given what Survey found there.
 // A part that replaces an untimed one has its keys, and is open, before the home lists it in that one's place.
 func (h Home) HasKeysOf(lease, held shardapi.LeaseFacts) bool {
-	return held.Fate == shardapi.PartHeld || held.Kind == shardapi.OpenPart && h.claims(lease, held)
+	return held.Fate == shardapi.PartHeld || held.Kind == shardapi.OpenPart && held.Home == h.Name && held.Grant == lease.Grant
 }
 
 // search lists the parts that the home has lost track of. It fails unless every holder says whether it has one.

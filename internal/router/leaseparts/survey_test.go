@@ -17,6 +17,7 @@ func TestAPartThatReplacesAnUntimedOneHasTheLeasesKeysBeforeItIsListed(t *testin
 		"a part with no keys yet": {shardapi.LeaseFacts{Kind: shardapi.ClosedPart, Home: "default", Grant: 9}, false},
 		"an earlier grant's":      {shardapi.LeaseFacts{Kind: shardapi.OpenPart, Home: "default", Grant: 8}, false},
 		"another home's":          {shardapi.LeaseFacts{Kind: shardapi.OpenPart, Home: "crds", Grant: 9}, false},
+		"a later grant's":         {shardapi.LeaseFacts{Kind: shardapi.OpenPart, Home: "default", Grant: 10}, false},
 		"nothing":                 {shardapi.LeaseFacts{}, false},
 	} {
 		if got := home.HasKeysOf(lease, c.held); got != c.want {
