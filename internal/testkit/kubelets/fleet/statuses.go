@@ -11,7 +11,6 @@ import (
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
-	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apimachinery/pkg/util/strategicpatch"
@@ -59,7 +58,8 @@ type podStatus struct {
 	watched  PodGist   // as the node's watch has it
 	revision int64     // the highest that an answer or the watch has had
 	learned  time.Time // when revision was last raised
-	deleted  time.Time // when its deletion was acknowledged
+	deleted  time.Time // when its DELETE was answered with success
+	notFound *notFound // the first 404 to a call for it since it was last found
 }
 
 type statusChange struct {
@@ -167,16 +167,19 @@ func (q *statusQueue) due(repair bool) (updates []statusUpdate) {
 	return updates
 }
 
+// send takes a 404 for a failure, as a kubelet does. So the pod is tried again until the node's watch says that it is gone.
 func (q *statusQueue) send(ctx context.Context, u statusUpdate) error {
 	pod, err := q.get(ctx, u)
 	if err != nil {
 		return err
 	}
 	if pod, err = q.patch(ctx, pod, u.state); err != nil {
+		q.noteNotFound(u, "patch", err)
 		return err
 	}
 	if u.state.stage == stopped {
-		if err := q.delete(ctx, u); err != nil && !apierrors.IsNotFound(err) {
+		err = q.delete(ctx, u)
+		if err != nil {
 			return err
 		}
 	}
@@ -195,10 +198,31 @@ func (q *statusQueue) get(ctx context.Context, u statusUpdate) (*corev1.Pod, err
 	known := u.of.revision
 	q.mu.Unlock()
 	pod, err := q.client.Pods(u.Namespace).Get(ctx, u.Name, metav1.GetOptions{})
-	if err == nil && (pod.UID != u.of.uid || revision(pod) < known) {
+	if err != nil {
+		q.noteNotFound(u, "get", err)
+		return nil, err
+	}
+	if pod.UID != u.of.uid || revision(pod) < known {
 		q.notes.wrong("a get of the pod %v found version %d of %s, after version %d of %s", u.ObjectName, revision(pod), pod.UID, known, u.of.uid)
 	}
-	return pod, err
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if u.of.notFound != nil {
+		u.of.notFound.refute(q.notes, u.ObjectName, "get")
+	}
+	return pod, nil
+}
+
+func (q *statusQueue) noteNotFound(u statusUpdate, verb string, err error) {
+	answer := notFoundIn(err, verb)
+	if answer == nil {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if u.of.notFound == nil || u.of.notFound.judged {
+		u.of.notFound = answer
+	}
 }
 
 // delete reads the pod once more first, as a kubelet does.
@@ -206,9 +230,11 @@ func (q *statusQueue) delete(ctx context.Context, u statusUpdate) error {
 	if _, err := q.get(ctx, u); err != nil {
 		return err
 	}
-	return q.client.Pods(u.Namespace).Delete(ctx, u.Name, metav1.DeleteOptions{
+	err := q.client.Pods(u.Namespace).Delete(ctx, u.Name, metav1.DeleteOptions{
 		GracePeriodSeconds: new(int64(0)), Preconditions: metav1.NewUIDPreconditions(string(u.of.uid)),
 	})
+	q.noteNotFound(u, "delete", err)
+	return err
 }
 
 // patch sends the difference between a pod's status and its container's state, if there is any, and returns the pod as it then is.
@@ -247,7 +273,8 @@ func (q *statusQueue) overdue(since time.Time) (n int64) {
 	return n
 }
 
-// audit takes a consistent list of pods that was asked for at that time. It counts the node's pods whose status there is not the node's.
+// audit takes a consistent list of pods that was asked for at that time. It counts the node's pods whose status there is not the node's,
+// or whose deletion a 404 has held up.
 func (q *statusQueue) audit(list []Summary, asked time.Time) (stale int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -259,6 +286,11 @@ func (q *statusQueue) audit(list []Summary, asked time.Time) (stale int64) {
 			q.notes.wrong("version %d of the pod %v is lost: a later list has version %d", s.revision, listed.ObjectName, listed.Revision)
 		case !s.deleted.IsZero() && s.deleted.Before(asked):
 			q.notes.wrong("the deletion of the pod %v was acknowledged, and a later list has the pod", listed.ObjectName)
+		case s.notFound != nil && s.notFound.at.Before(asked):
+			s.notFound.refute(q.notes, listed.ObjectName, "list")
+			if s.current.stage == stopped || listed.Status != s.current.gist() {
+				stale++
+			}
 		case listed.Status != s.current.gist():
 			stale++
 		}

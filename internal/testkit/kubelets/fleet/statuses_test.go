@@ -25,6 +25,15 @@ type onePod struct {
 	pod      corev1.Pod
 	refusals int // of the next patches
 	calls    []string
+
+	getErrors, deleteErrors []error // the answers to the next such calls
+}
+
+func nextError(queue *[]error) (err error) {
+	if len(*queue) > 0 {
+		err, *queue = (*queue)[0], (*queue)[1:]
+	}
+	return err
 }
 
 func (s *onePod) Pods(string) coreclient.PodInterface { return s }
@@ -32,7 +41,14 @@ func (s *onePod) Pods(string) coreclient.PodInterface { return s }
 func (s *onePod) Get(context.Context, string, metav1.GetOptions) (*corev1.Pod, error) {
 	time.Sleep(time.Second)
 	s.calls = append(s.calls, "get")
-	return s.pod.DeepCopy(), nil
+	return s.pod.DeepCopy(), nextError(&s.getErrors)
+}
+
+// Delete keeps the pod, so that a test can show it in a later list.
+func (s *onePod) Delete(context.Context, string, metav1.DeleteOptions) error {
+	time.Sleep(time.Second)
+	s.calls = append(s.calls, "delete")
+	return nextError(&s.deleteErrors)
 }
 
 func (s *onePod) Patch(_ context.Context, _ string, _ types.PatchType, patch []byte, _ metav1.PatchOptions, _ ...string) (*corev1.Pod, error) {
@@ -124,4 +140,50 @@ func TestALostStatusIsFound(t *testing.T) {
 			t.Errorf("a list and a get of an old version gave %q", wrong)
 		}
 	})
+}
+
+func TestA404IsNoAcknowledgement(t *testing.T) {
+	byInformer, byStore := apierrors.NewNotFound(corev1.Resource("pod"), podName.Name), apierrors.NewNotFound(corev1.Resource("pods"), podName.Name)
+	const lost = "the deletion of the pod {shop checkout} was acknowledged"
+	for name, c := range map[string]struct {
+		gets, deletes []error
+		wrong         string
+	}{
+		"an informer's, to the delete": {deletes: []error{byInformer}},
+		"the store's, to the delete":   {deletes: []error{byStore}, wrong: `a delete of the pod {shop checkout} was answered with 404 (pods "checkout" not found)`},
+		"to the first get":             {gets: []error{byStore}, wrong: `a get of the pod {shop checkout} was answered with 404 (pods "checkout" not found)`},
+		"to the get before the delete": {gets: []error{nil, byStore}, wrong: `a get of the pod {shop checkout} was answered with 404 (pods "checkout" not found)`},
+	} {
+		for _, read := range []string{"list", "get"} {
+			t.Run(name+", before a "+read, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					q, server := startStatusQueue(t)
+					server.getErrors, server.deleteErrors = c.gets, c.deletes
+					q.set(podName, container{stage: stopped, podAccepted: time.Now(), latest: containerRun{started: time.Now(), finished: time.Now()}}, PodDeletions)
+					waitFor(repairEvery - time.Second)
+					if read == "list" && q.audit([]Summary{summarize(&server.pod)}, time.Now()) != 1 {
+						t.Error("the pod that waits for its deletion is not stale")
+					}
+					waitFor(repairEvery - time.Second)
+					notes := q.notes.take()
+					if len(notes.Answers) != 1 || notes.Answers[0].After < repairEvery {
+						t.Errorf("the calls %v ended the deletion after %v, not at the repair", server.calls, lateness(notes))
+					}
+					var wrong []string
+					if c.wrong != "" {
+						wrong = []string{c.wrong + ", and a later " + read + " has the pod"}
+					}
+					counted := slices.Contains(notes.Counts, "deletes of pods that exist which a late informer refused with 404 (pod NAME not found)")
+					if !slices.Equal(notes.Wrong, wrong) || counted != (wrong == nil) {
+						t.Errorf("the wrong answers are %q and the counts %q", notes.Wrong, notes.Counts)
+					}
+
+					q.audit([]Summary{summarize(&server.pod)}, time.Now())
+					if wrong = q.notes.take().Wrong; len(wrong) != 1 || !strings.HasPrefix(wrong[0], lost) {
+						t.Errorf("a list that has the pod after its second delete gave %q", wrong)
+					}
+				})
+			})
+		}
+	}
 }
