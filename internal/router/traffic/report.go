@@ -54,7 +54,10 @@ func Merge(reports []Report) []Report {
 		sum.Waiting, sum.Served, sum.Waited = sum.Waiting+r.Waiting, sum.Served+r.Served, sum.Waited+r.Waited
 		for _, t := range r.Heaviest {
 			old := cmp.Or(tenants[i][t.Name], &Tenant{})
-			tenants[i][t.Name] = &Tenant{Name: t.Name, Requests: old.Requests + t.Requests, Shed: old.Shed + t.Shed, Cost: old.Cost + t.Cost, Took: old.Took + t.Took}
+			tenants[i][t.Name] = &Tenant{
+				Name: t.Name, Requests: old.Requests + t.Requests, Shed: old.Shed + t.Shed, Cost: old.Cost + t.Cost, Took: old.Took + t.Took,
+				Workloads: old.Workloads.plus(t.Workloads),
+			}
 		}
 	}
 	for i := range merged {

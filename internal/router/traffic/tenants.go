@@ -1,14 +1,13 @@
 package traffic
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"unicode/utf8"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
@@ -26,14 +25,14 @@ type Tenant struct {
 	Shed     float64 `json:"shed"`
 	Cost     float64 `json:"cost"` // offered, in bytes
 	Took     float64 `json:"took"` // the seconds from arrival to answer, of those that were not shed
+
+	Workloads workloads `json:"workloads,omitempty"` // the busiest; from clients too
 }
 
-func tenantOf(key []byte) []byte {
-	name := etcdwire.Tenant(key)
-	if name = name[:min(len(name), maxNameBytes)]; !utf8.Valid(name) {
-		return bytes.ToValidUTF8(name, []byte("?"))
-	}
-	return name
+func tenantOf(key []byte) string { return displayName(etcdwire.Tenant(key)) }
+
+func displayName(name []byte) string {
+	return strings.ToValidUTF8(string(name[:min(len(name), maxNameBytes)]), "?")
 }
 
 // heaviest returns the first n of tenants, by cost.
@@ -57,19 +56,22 @@ func (s *tenantSampler) sample(r *Request, requests uint64) {
 	if rand.Uint64N(weight) != 0 {
 		return
 	}
-	name := tenantOf(r.Key)
+	name, workload := tenantOf(r.Key), workloadOf(r.Key[len(etcdwire.Tenant(r.Key)):])
 	weight *= requests
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.counts[string(name)]
+	t := s.counts[name]
 	if t == nil {
 		if s.counts == nil {
 			s.counts = map[string]*Tenant{}
 		}
-		t = &Tenant{Name: string(name)}
-		s.counts[string(name)] = t
+		t = &Tenant{Name: name, Workloads: workloads{}}
+		s.counts[name] = t
 	}
 	t.Requests += float64(weight)
+	if workload != "" {
+		t.Workloads[workload] += float64(weight)
+	}
 	t.Cost += float64(weight) * float64(r.Ticket.Cost)
 	if r.Outcome.shed() {
 		t.Shed += float64(weight)
@@ -88,6 +90,7 @@ func (s *tenantSampler) cut(seconds float64) []*Tenant {
 	tenants := heaviest(counts, maxTenants)
 	for _, t := range tenants {
 		t.Requests, t.Shed, t.Cost, t.Took = t.Requests/seconds, t.Shed/seconds, t.Cost/seconds, t.Took/seconds
+		t.Workloads = t.Workloads.perSecond(seconds)
 	}
 	return tenants
 }

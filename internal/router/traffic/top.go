@@ -70,9 +70,9 @@ func writeTenants(w io.Writer, shards []Report, rows int) {
 			byRow[row.Name] = &row
 		}
 	}
-	fmt.Fprint(w, "HEAVIEST TENANTS\tSHARD\tOFFERED/s\tSHED/s\tOFFERED MB/s\n")
+	fmt.Fprint(w, "HEAVIEST TENANTS\tSHARD\tOFFERED/s\tSHED/s\tOFFERED MB/s\tBUSIEST WORKLOAD\n")
 	for _, t := range heaviest(byRow, rows) {
-		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\n", t.Name, t.Requests, t.Shed, t.Cost/1e6)
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\t%s\n", t.Name, t.Requests, t.Shed, t.Cost/1e6, t.busiestWorkload())
 	}
 }
 
