@@ -49,6 +49,9 @@ func keepUnchanged(r *httputil.ProxyRequest) {
 
 // RoundTrip is for the ReverseProxy.
 func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
+	if refusal := r.refuseLongEventList(out); refusal != nil {
+		return nil, refusal
+	}
 	sent := time.Now()
 	response, from, err := r.apiservers.Send(out, r.Kind, r.caller, r.preferredServer())
 	if err != nil {

@@ -253,6 +253,10 @@ func (r *request) unanswered(err error, reads bool) apicall.Answer {
 		r.countRefusal(noRoom)
 		return apicall.Shed()
 	}
+	if refusal, ok := errors.AsType[*apierrors.StatusError](err); ok {
+		r.countRefusal(shed)
+		return apicall.Failure(refusal)
+	}
 	sent := !errors.Is(err, upstream.ErrUnsent)
 	failure := apierrors.NewTimeoutError("the gateway lost the apiserver's answer, so the request may have been applied", 0)
 	if !sent {
