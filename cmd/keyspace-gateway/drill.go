@@ -53,7 +53,7 @@ func drillCommand() *cobra.Command {
 	flags.StringVar(&o.controllerCPUs, "controller-cpus", "", "the cores of the controller manager and the scheduler")
 	flags.StringVar(&o.apiserverMemory, "apiserver-memory", "12GiB", "the memory at which an apiserver is ended, and started again")
 	flags.StringVar(&o.smallGateway, "small-gateway", "3GiB", "the gateway's memory from the case small-gateway on")
-	flags.StringVar(&o.keep, "keep", "", "a new directory in which to keep the logs, the data and an administrator's kubeconfig")
+	addKeepFlag(cmd, &o.keep)
 	cmd.MarkFlagsMutuallyExclusive("kill", "pause")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "keyspace")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "config")
@@ -80,18 +80,13 @@ func (o *drillOptions) run(cmd *cobra.Command) (err error) {
 	if err := o.Validate(); err != nil {
 		return err
 	}
-	dir, err := o.makeDir()
-	if err != nil {
-		return err
-	}
-	if o.keep == "" {
-		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
-	}
-	report, err := kubelets.Run(cmd.Context(), o.Options, dir)
-	if err != nil {
-		return err
-	}
-	return printReport(cmd, report)
+	return inNewDir(o.keep, func(dir string) error {
+		report, err := kubelets.Run(cmd.Context(), o.Options, dir)
+		if err != nil {
+			return err
+		}
+		return printReport(cmd, report)
+	})
 }
 
 func (o *drillOptions) fault() plane.Fault {
@@ -112,12 +107,25 @@ func parseMemory(text string, into *int64) error {
 	return nil
 }
 
-func (o *drillOptions) makeDir() (string, error) {
-	if o.keep == "" {
-		return os.MkdirTemp("", "keyspace-kubelets-")
+func addKeepFlag(cmd *cobra.Command, keep *string) {
+	cmd.Flags().StringVar(keep, "keep", "", "a new directory in which to keep the logs, the data and an administrator's kubeconfig")
+}
+
+// inNewDir gives run the directory that --keep has named, or else one that is removed afterwards.
+func inNewDir(keep string, run func(dir string) error) error {
+	if keep == "" {
+		dir, err := os.MkdirTemp("", "keyspace-kubelets-")
+		if err != nil {
+			return err
+		}
+		return errors.Join(run(dir), os.RemoveAll(dir))
 	}
-	if err := os.Mkdir(o.keep, 0o700); err != nil {
-		return "", err
+	dir, err := filepath.Abs(keep)
+	if err != nil {
+		return err
 	}
-	return filepath.Abs(o.keep)
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	return run(dir)
 }

@@ -32,6 +32,6 @@ func rootCommand() *cobra.Command {
 	root := serveCommand()
 	root.SilenceUsage, root.SilenceErrors, root.Version = true, true, build.String()
 	root.SetVersionTemplate("{{.Version}}\n")
-	root.AddCommand(checkCommand(), topCommand(), capCommand(), drillCommand())
+	root.AddCommand(checkCommand(), topCommand(), capCommand(), tryCommand(), drillCommand())
 	return root
 }

@@ -29,7 +29,7 @@ func (p *Plane) startAPIServers(ctx context.Context, storeFlags []string) error 
 func (p *Plane) startGateways(ctx context.Context) error {
 	var pages []string
 	for _, address := range p.Gateways {
-		if err := p.processes.start(Gateway, p.gatewayCommand(p.options.Gateway, address, "--dir", p.keyspaceDir())...); err != nil {
+		if err := p.processes.start(Gateway, p.gatewayCommand(p.options.Gateway, address, "--dir", p.KeyspaceDir())...); err != nil {
 			return err
 		}
 		pages = append(pages, "http://"+address.Next().String())
@@ -40,7 +40,11 @@ func (p *Plane) startGateways(ctx context.Context) error {
 // startControllers runs the controller manager, and the scheduler if there will be pods.
 func (p *Plane) startControllers(ctx context.Context) error {
 	pods := p.options.Pods
-	if err := p.processes.start(Controllers, p.controllersCommand(pods)...); err != nil {
+	controllers := p.controllersCommand(pods)
+	if p.options.AllControllers {
+		controllers = append(controllers, "--controllers=*", "--service-account-private-key-file="+p.pair("server").key)
+	}
+	if err := p.processes.start(Controllers, controllers...); err != nil {
 		return err
 	}
 	if pods {

@@ -29,6 +29,7 @@ type Options struct {
 
 	APIServers, Gateways          int
 	Pods                          bool  // there will be some
+	AllControllers                bool  // and not only those that a rollout needs
 	APIServerMemory, SmallGateway int64 // in bytes
 	NodesWithTokens               []string
 	Manifests                     []string        // files for `kubectl apply`
@@ -106,7 +107,7 @@ func (p *Plane) Stop() error {
 	if p.options.Etcd != "" {
 		return p.ports.Close()
 	}
-	return errors.Join(host.Release(p.keyspaceDir()), p.ports.Close())
+	return errors.Join(host.Release(p.KeyspaceDir()), p.ports.Close())
 }
 
 // takeAddresses leaves the next port after each free.

@@ -30,7 +30,8 @@ func storeTLSFlags(ca string, client pair) []string {
 	return []string{"--etcd-cafile=" + ca, "--etcd-certfile=" + client.cert, "--etcd-keyfile=" + client.key}
 }
 
-func (p *Plane) keyspaceDir() string { return p.path("keyspace") }
+// KeyspaceDir is the --dir by which commands find the store.
+func (p *Plane) KeyspaceDir() string { return p.path("keyspace") }
 
 func (k *Kit) clusterFile() string { return k.path("cluster.yaml") }
 
@@ -64,17 +65,17 @@ func (p *Plane) startKeyspace(ctx context.Context) ([]string, error) {
 	if err := p.prepareKeyspace(ctx, program, p.options.ClusterFile); err != nil {
 		return nil, err
 	}
-	if err := p.processes.start(Store, program, "up", "--config", p.clusterFile(), "--dir", p.keyspaceDir(), "--port", "0"); err != nil {
+	if err := p.processes.start(Store, program, "up", "--config", p.clusterFile(), "--dir", p.KeyspaceDir(), "--port", "0"); err != nil {
 		return nil, err
 	}
 	if err := p.processes.await(ctx, Store, p.keyspaceReady); err != nil {
 		return nil, err
 	}
-	return p.keyspaceFlags(ctx, program, "--dir", p.keyspaceDir())
+	return p.keyspaceFlags(ctx, program, "--dir", p.KeyspaceDir())
 }
 
 func (p *Plane) keyspaceStatus(ctx context.Context) (status adminapi.Status, err error) {
-	text, err := output(ctx, p.options.Keyspace, "status", "--json", "--dir", p.keyspaceDir())
+	text, err := output(ctx, p.options.Keyspace, "status", "--json", "--dir", p.KeyspaceDir())
 	if err == nil {
 		err = json.Unmarshal(text, &status)
 	}
