@@ -63,6 +63,15 @@ groups:
           summary: "The gateway {{ $labels.instance }} may not {{ $labels.write }} itself, so it forwards them"
           runbook: docs/gateway.md#monitoring
 
+      - alert: KeyspaceGatewayNotServing
+        expr: |
+          keyspace_gateway_feeds{state="broken"} > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} forwards watches that it should serve itself"
+          runbook: docs/gateway.md#monitoring
+
       - alert: KeyspaceGatewayFull
         expr: |
           keyspace_gateway_room_used_ratio > 0.6 or keyspace_gateway_full_ratio > 0.7

@@ -209,8 +209,11 @@ func (g *gatewayTest) alerts(t *testing.T) {
 	alerts, err := os.ReadFile("../../deploy/gateway-alerts.yaml")
 	must(t, err)
 	must(t, yaml.UnmarshalStrict(alerts, new(any)))
-	exported, selectors := page(g.gateway.metricsURL), regexp.MustCompile(`(keyspace_\w+)(\{[^}]*\})?`).FindAllStringSubmatch(string(alerts), -1)
-	if len(selectors) < 5 {
+	dashboard, err := os.ReadFile("../../deploy/grafana-dashboard.json")
+	must(t, err)
+	selector := regexp.MustCompile(`(keyspace_gateway_\w+)(\{[^}]*\})?`)
+	exported, selectors := page(g.gateway.metricsURL), selector.FindAllStringSubmatch(string(alerts)+strings.ReplaceAll(string(dashboard), `\"`, `"`), -1)
+	if len(selectors) < 30 {
 		t.Fatalf("only %d metrics were found", len(selectors))
 	}
 	for _, selector := range selectors {

@@ -43,7 +43,9 @@ func shippedQueries(t *testing.T) (queries []string) {
 	check(t, json.Unmarshal(read(t, "deploy/grafana-dashboard.json"), &dashboard))
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
-			queries = append(queries, target.Expr)
+			if !strings.Contains(target.Expr, "keyspace_gateway_") { // kubernetes.TestDirect checks those
+				queries = append(queries, target.Expr)
+			}
 		}
 	}
 	for _, rule := range alertRules(t, "deploy/prometheus-alerts.yaml") {

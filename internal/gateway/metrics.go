@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/gate"
 )
 
@@ -107,6 +109,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents
+		registry.MustRegister(whyForwarded(h.direct.Clearance))
 		for _, op := range h.direct.Clearance.Ops {
 			gauge("keyspace_gateway_direct", "1 while the gateway may make such writes itself. Otherwise its log says why.", prometheus.Labels{"write": op.String()}, func() float64 {
 				return oneIf(h.direct.Clearance.ClearsAsARule(op))
@@ -129,6 +132,18 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		gauge("keyspace_gateway_apiserver_watches", "Known callers' plain watches that an apiserver serves for this gateway.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
 			return float64(server.Watches())
 		})
+	}
+}
+
+// whyForwarded exports the present reason for each kind of write that is not direct.
+func whyForwarded(c *clearance.Clearance) prometheus.CollectorFunc {
+	description := prometheus.NewDesc("keyspace_gateway_forwarding", "1 for the reason that such writes are not direct, as the log gives it.", []string{"write", "because"}, nil)
+	return func(out chan<- prometheus.Metric) {
+		for _, op := range c.Ops {
+			if _, reason := c.WhyForwarded(op); reason != nil {
+				out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, op.String(), strings.ToValidUTF8(reason.Error(), "?"))
+			}
+		}
 	}
 }
 
