@@ -117,6 +117,7 @@ var mayImport = map[string]string{
 	"objects":      "",
 	"store":        "debt etcdwire pause rpc",
 	"finder":       "objects store upstream",
+	"auditlog":     "",
 	"direct":       "clearance finder topology",
 	"balance":      "",
 	"podstatus":    "gate watchstream",
