@@ -86,3 +86,5 @@ Every test file that lost a line was read. None gained a skip, a replay or a ret
 
 `TestTheRevisionOfAnyReadSettlesACanceledRevoke` took a revision from a get of another key. Since [gets settle only their key](gets-by-key.md), that promises nothing, and the test failed once on busy cores, after passing twice in CI.
 It is now `TestTheRevisionOfAnyListSettlesACanceledRevoke`, which takes the revision from a list that does not cover the key. `TestAReadOfItsKeySettlesACanceledRevoke` has the get.
+
+`TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled` also settled a write by a get of another key. Its keys now end in `/`, so that the get is one that promises this. No other test was found to rest on the old promise.

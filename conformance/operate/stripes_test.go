@@ -279,7 +279,7 @@ func recoverOrderAfterASettlingRead(t *testing.T, missed bool) {
 	order, stripe := []string{"leases-1", "leases-2", "leases-3"}, []string{"leases-s0-1", "leases-s0-2", "leases-s0-3"}
 	var keys [2]string // by stripe
 	for i := 0; keys[0] == "" || keys[1] == ""; i++ {
-		key := fmt.Sprint(leaseKey, i)
+		key := fmt.Sprint(leaseKey, i, "/") // a get of such a key settles the writes of all others
 		keys[topology.StripeOf([]byte(key), 2)] = key
 		put(t, client, key, "old")
 	}

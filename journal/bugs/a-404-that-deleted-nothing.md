@@ -27,3 +27,6 @@ A kubelet that keeps to one apiserver hardly meets this, since its GET is refuse
 So "the deletion was acknowledged" now means that the DELETE succeeded.
 
 **Test.** `TestA404IsNoAcknowledgement`.
+
+**The other reading was sought too.** The fault checker ran for 300 s on four stripes of the class normal, as pods have, through 140 kills, pauses, crashes of a machine and spells of up to 21% packet loss.
+Its record of 325,000 answered writes and 60,000 reads broke no promise, so no get missed a key and no delete was lost. By reading, the gateway gives a 404 of its own only for a missing Event and for its health check. It treats a DELETE as any other forwarded call.

@@ -10,10 +10,21 @@ In between, a call that goes by the home's list finds that the listed part is go
 |---|---|
 | List the new part before it takes the keys | It is a rule of the state, so it needs a cluster version |
 | Have a Revoke wait until no part is untimed | It would be refused for as long as some other home is silent |
-| Have a Revoke replace the part itself | A sealed home lists nothing, so it would cause the fault |
-| **Look at what the holder has in that part's place** | Chosen. TimeToLive counts a successor's keys. A Revoke looks again after it has ended an untimed part, and ends a successor of the same grant |
+| **TimeToLive counts a successor's keys** | Chosen. A second reader found that its first form also took a later grant's part for a successor |
+| A Revoke looks again after it has ended an untimed part, and ends a successor | Built first, with no test that forced the order. It was not enough: see below |
+| **A Revoke replaces the part itself, and lists the successor, before it records any intent** | Chosen in the end. It had been rejected because a sealed home lists nothing, but the home is not sealed yet |
 
-Only a Revoke that has met an untimed part makes the further read.
+**Looking again left two holes,** which showed once the model of `leaseparts` had untimed parts.
 
-**Left.** The Revoke's fix has no test that forces the order: the model of `leaseparts` has no untimed parts. If its router dies between the two ends, the successor's keys last until their TTL.
-A second reader found that TimeToLive's first form of this also took a later grant's part for a successor.
+- If the Revoke timed out or failed a step, its repeat ended only the listed numbers. It then said `lease not found`, or even succeeded, with a key left.
+- If its router died between the two ends, the Revoke stayed partial until the TTL.
+
+| | No fix | Looking again | Replacing first |
+|---|---|---|---|
+| The part is replaced after each number of the Revoke's steps | Fails | Passes | Passes |
+| And the router dies after each later number | Fails | Fails | Passes |
+| Seeds of 300, with failing calls, in which a key outlasts the answer | 62 | 11 | 0 |
+
+Now a Revoke only ever ends timed parts, whose numbers nothing replaces. Only one that meets an untimed part pays: three writes, and a second try 20 ms later.
+
+**Tests.** `TestARevokeEndsAPartThatReplacesAnUntimedOneAtAnyStep`, `TestARevokeOfUntimedPartsIsWholeWhereverItsRouterDies` and `TestNoKeyOfAnUntimedPartOutlastsARevoke`.

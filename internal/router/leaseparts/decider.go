@@ -10,32 +10,32 @@ import (
 
 // chooseDecider returns the part that is to decide a Revoke, or one with no Shard if the home is.
 // It fails if a holder is down, since no read should wait for a Revoke that is sure to fail.
-// It also returns the listed parts that are untimed, or have just been replaced for that reason.
-func (h Home) chooseDecider(ctx context.Context, lease shardapi.LeaseFacts) (decider shardapi.LeasePart, untimed []shardapi.LeasePart, err error) {
+// It returns LeaseChanged once it has replaced an untimed part, which its holder could otherwise do under the Revoke.
+func (h Home) chooseDecider(ctx context.Context, lease shardapi.LeaseFacts) (shardapi.LeasePart, error) {
 	if err := h.settleIntent(ctx, h.Name, lease); err != nil { // an earlier try's, as below: its shard may not reach its decider
-		return shardapi.LeasePart{}, nil, err
+		return shardapi.LeasePart{}, err
 	}
-	stakes, replaceable := make([]int, len(lease.Parts)), make([]bool, len(lease.Parts))
-	err = each(lease.Parts, func(i int, part shardapi.LeasePart) error {
+	stakes := make([]int, len(lease.Parts))
+	err := each(lease.Parts, func(i int, part shardapi.LeasePart) error {
 		held, _, err := h.Shards.look(ctx, part)
-		replaceable[i] = held.Kind == shardapi.UntimedPart || h.isSuccessor(lease, part, held)
-		if err != nil || held.Home != h.Name {
+		if err != nil {
 			return err
+		}
+		if h.awaitsTimedListing(lease, held) {
+			return h.listTimedPart(ctx, lease, part)
+		}
+		if held.Home != h.Name {
+			return nil
 		}
 		if held.Fate == shardapi.PartHeld {
 			stakes[i] = h.stake(part.Shard, held)
 		}
 		return h.settleIntent(ctx, part.Shard, held)
 	})
-	for i, part := range lease.Parts {
-		if replaceable[i] {
-			untimed = append(untimed, part)
-		}
-	}
 	if most := slices.Max(stakes); most > h.stake(h.Name, lease) {
-		return lease.Parts[slices.Index(stakes, most)], untimed, err
+		return lease.Parts[slices.Index(stakes, most)], err
 	}
-	return shardapi.LeasePart{ID: lease.ID}, untimed, err
+	return shardapi.LeasePart{ID: lease.ID}, err
 }
 
 // stake is higher the more a shard would lose by waiting for another's decision.

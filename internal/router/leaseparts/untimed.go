@@ -59,19 +59,19 @@ func (shards Shards) timePart(ctx context.Context, part shardapi.LeasePart, home
 	return shards.end(ctx, part)
 }
 
-// isSuccessor reports whether a holder has an open part of this very grant in place of the listed one.
-func (h Home) isSuccessor(lease shardapi.LeaseFacts, listed shardapi.LeasePart, held shardapi.LeaseFacts) bool {
-	return held.Kind == shardapi.OpenPart && held.Number != listed.Number && held.Home == h.Name && held.Grant == lease.Grant
+// awaitsTimedListing reports whether a listed part is untimed, or has been replaced by one that the home does not list yet.
+func (h Home) awaitsTimedListing(lease, held shardapi.LeaseFacts) bool {
+	if held.Fate == shardapi.PartHeld {
+		return held.Kind == shardapi.UntimedPart
+	}
+	return h.HasKeysOf(lease, held)
 }
 
-// endSuccessors follows a Revoke's end of untimed parts. If timePart replaced one first, its keys are in a part that the home will now never list.
-func (h Home) endSuccessors(ctx context.Context, lease shardapi.LeaseFacts, untimed []shardapi.LeasePart) error {
-	return each(untimed, func(_ int, part shardapi.LeasePart) error {
-		held, _, err := h.Shards.look(ctx, part)
-		if err != nil || !h.isSuccessor(lease, part, held) {
-			return err
-		}
-		part.Number = held.Number
-		return h.Shards.end(ctx, part)
-	})
+// listTimedPart comes before a Revoke seals the list. It returns LeaseChanged if the Revoke should read the lease again.
+func (h Home) listTimedPart(ctx context.Context, lease shardapi.LeaseFacts, listed shardapi.LeasePart) error {
+	_, err := h.add(ctx, lease, listed)
+	if err != nil && CodeOf(err) != shardapi.LeaseNotFound {
+		return err
+	}
+	return h.failure(shardapi.LeaseChanged)
 }
