@@ -61,7 +61,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "overtaken_writes_total", Help: "Writes that this leader had sent again, since a read had come first."}, p.overtakenWrites)
 
-	registry.MustRegister(p.sicknessCollector(), p.holdingsCollector())
+	registry.MustRegister(p.sicknessCollector(), p.holdingsCollector(), prometheus.CollectorFunc(p.collectStageTimes))
 
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
@@ -111,4 +111,20 @@ func (p *process) electionTimeout() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return float64(c.node.Status().TimeoutTicks) * tickEvery.Seconds()
+}
+
+var stageTimesDesc = prometheus.NewDesc("write_stage_seconds",
+	"Time that writes spent at this leader in each stage. round_trip is all that routers saw, the network included.", []string{"stage"}, nil)
+
+func (p *process) collectStageTimes(out chan<- prometheus.Metric) {
+	var times proposer.StageTimes
+	if c := p.core.Load(); c != nil {
+		c.mu.Lock()
+		times = c.proposer.StageTimes()
+		c.mu.Unlock()
+	}
+	stages := map[string]proposer.Total{"gathering": times.Gathering, "committing": times.Committing, "applying": times.Applying, "round_trip": times.RoundTrip}
+	for stage, total := range stages {
+		out <- prometheus.MustNewConstSummary(stageTimesDesc, total.Count, total.Sum.Seconds(), nil, stage)
+	}
 }

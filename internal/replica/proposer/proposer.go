@@ -59,6 +59,7 @@ type Proposer struct {
 	creditor     creditor
 	recalls      recalls
 	keyReads     keyReads
+	stageTimes   StageTimes
 	overtaken    atomic.Int64
 	opened       bool            // see Mirrors
 	permits      *permits        // nil unless it orders a striped shard
@@ -134,7 +135,10 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	p.creditor.received(from, received, now)
 	p.growth.Add(received.Growth)
 	last := p.lastBatch(now)
-	last.absorb(received)
+	last.absorb(received, now)
+	if trip := received.demand.RoundTrip; trip > 0 {
+		p.stageTimes.RoundTrip.add(trip, 1)
+	}
 	if p.tracksOpenKeys() {
 		last.takenThrough = p.keyReads.open.take(received)
 	}
@@ -300,6 +304,7 @@ func (p *Proposer) Applied(b *Batch) {
 func (p *Proposer) Delivered(b *Batch, now time.Duration) time.Duration {
 	if b.term == p.term && p.serving {
 		p.creditor.delivered(b, now)
+		p.stageTimes.delivered(b, now)
 		p.keyReads.open.delivered(b)
 		p.growth.Store(max(p.growth.Load()-b.Growth, 0))
 	}
