@@ -76,10 +76,12 @@ type Conn struct {
 	wake   chan struct{}
 	closed chan struct{}
 
-	writing sync.Mutex // held from taking pending until that is written, and guards the next two
-	taken   []byte
-	wroteAt time.Time
-	pacer   atomic.Pointer[netpace.Pacer]
+	writing     sync.Mutex // held from taking pending until that is written, and guards the next four
+	taken       []byte
+	wroteAt     time.Time
+	wroteBefore time.Time // the wroteAt before that
+	resent      uint32    // the most that Resent has said
+	pacer       atomic.Pointer[netpace.Pacer]
 
 	mu struct {
 		sync.Mutex
@@ -316,6 +318,8 @@ func (c *Conn) writeLoop() {
 		if pinged {
 			if time.Since(c.wroteAt) > pingEvery/2 {
 				c.Queue(0, func(b []byte) []byte { return b })
+			} else if c.remote {
+				c.noteLossesLocked()
 			}
 			if cap(c.taken) > max(keepBufferBytes, 4*largest) {
 				c.taken, packed = nil, nil
@@ -354,7 +358,12 @@ func (c *Conn) writeLocked(parts ...[]byte) (err error) {
 	} else {
 		_, err = (*net.Buffers)(&parts).WriteTo(c.stream)
 	}
-	if c.wroteAt = time.Now(); err != nil {
+	now := time.Now()
+	if err == nil && len(parts[0]) > len(pingFrame) && c.needsTrailingPingLocked(now) {
+		_, err = c.stream.Write(pingFrame)
+	}
+	c.wroteBefore, c.wroteAt = c.wroteAt, now
+	if err != nil {
 		return c.failWrite(err)
 	}
 	return nil
