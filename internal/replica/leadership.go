@@ -2,13 +2,11 @@ package replica
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // placement tells the leadership policy what the cluster file implies.
@@ -19,22 +17,6 @@ func (p *process) placement() (placement consensus.Placement) {
 		placement.Better = append(placement.Better, r.RaftID)
 	}
 	return placement
-}
-
-// hearUnreached passes on which replicas a router cannot reach, or answers its roll call.
-func (c *core) hearUnreached(from *router, payload []byte) error {
-	replicas, err := shardapi.ParseUnreached(payload)
-	if err != nil {
-		return err
-	}
-	c.drive(func(n *consensus.Node) {
-		if replicas == shardapi.RollCall {
-			from.conn.Send(shardapi.FramePresent, shardapi.Present{Slack: time.Duration(n.Status().SlackTicks) * tickEvery}.Append)
-		} else {
-			n.Unreached(consensus.Set(replicas))
-		}
-	})
-	return nil
 }
 
 // sick returns, on a leader, what is slow on each replica that does not keep up.

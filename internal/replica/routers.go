@@ -23,10 +23,11 @@ const (
 // A router is one router's write connection.
 type router struct {
 	proposer.Router
-	conn     *link.Conn
-	claim    *claim
-	beaconAt time.Duration // guarded by the core's lock
-	excused  bool          // likewise: that beacon said that the next would be late
+	conn      *link.Conn
+	claim     *claim
+	beaconAt  time.Duration // guarded by the core's lock
+	excused   bool          // likewise: that beacon said that the next would be late
+	complaint complaint     // likewise
 	// accounted is how much had been received at the last frame's end or the last beacon.
 	accounted atomic.Int64
 }

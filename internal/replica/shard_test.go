@@ -142,7 +142,7 @@ func (s *testShard) logger(name string) *slog.Logger {
 		if strings.Contains(a.Value.String(), "fallen behind") {
 			s.stalls.Add(1)
 		}
-		if a.Key == slog.MessageKey {
+		if a.Key == slog.MessageKey || a.Key == "why" {
 			s.said.Store(name+": "+a.Value.String(), true)
 		}
 		return a

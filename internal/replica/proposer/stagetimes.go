@@ -23,10 +23,10 @@ type StageTimes struct {
 }
 
 func (s *StageTimes) delivered(b *Batch, now time.Duration) {
-	writes := time.Duration(b.arrived)
-	s.Gathering.add(writes*(b.proposedAt-b.receivedAt)-b.arrivedAfterFirst, b.arrived)
-	s.Committing.add(writes*(b.committedAt-b.proposedAt), b.arrived)
-	s.Applying.add(writes*(now-b.committedAt), b.arrived)
+	forAll := func(each time.Duration) time.Duration { return time.Duration(b.arrived) * each }
+	s.Gathering.add(forAll(b.proposedAt-b.receivedAt)-b.arrivedAfterFirst, b.arrived)
+	s.Committing.add(forAll(b.committedAt-b.proposedAt), b.arrived)
+	s.Applying.add(forAll(now-b.committedAt), b.arrived)
 }
 
 // StageTimes returns the totals since the Proposer was made.
