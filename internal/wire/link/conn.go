@@ -350,7 +350,9 @@ func (c *Conn) drainAndWriteLocked(parts ...[]byte) error {
 }
 
 func (c *Conn) writeLocked(parts ...[]byte) (err error) {
+	bytes := 0
 	for _, part := range parts {
+		bytes += len(part)
 		c.pacer.Load().Count(len(part))
 	}
 	if len(parts) == 1 {
@@ -359,7 +361,7 @@ func (c *Conn) writeLocked(parts ...[]byte) (err error) {
 		_, err = (*net.Buffers)(&parts).WriteTo(c.stream)
 	}
 	now := time.Now()
-	if err == nil && len(parts[0]) > len(pingFrame) && c.needsTrailingPingLocked(now) {
+	if err == nil && bytes > len(pingFrame) && c.needsTrailingPingLocked(now) {
 		_, err = c.stream.Write(pingFrame)
 	}
 	c.wroteBefore, c.wroteAt = c.wroteAt, now
