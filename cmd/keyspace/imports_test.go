@@ -123,7 +123,8 @@ var mayImport = map[string]string{
 	"podstatus":    "gate watchstream",
 	"listgate":     "",
 	"watchlog":     "",
-	"served":       "room upstream watchlog watchstream",
+	"linkqueue":    "poll",
+	"served":       "linkqueue room upstream watchlog watchstream",
 	"usage":        "",
 	"gateway":      "usage served listgate podstatus balance direct front gate room upstream",
 

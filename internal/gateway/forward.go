@@ -32,6 +32,7 @@ func (r *handled) proxy(w http.ResponseWriter) {
 		}
 		defer r.room.Give(claim)
 		r.in.URL.RawQuery = r.direct.Narrow(r.in.Context(), r.caller, r.Namespace, r.path, r.query)
+		w = &listWriter{ResponseWriter: w, link: r.link, socket: r.peer.Socket()}
 	}
 	proxy.ServeHTTP(w, r.in)
 }

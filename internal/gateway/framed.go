@@ -39,12 +39,12 @@ type framed struct {
 
 	sent   time.Time
 	status int             // once the answer has begun
-	held   *apicall.Answer // the beginning of one that may be the store's refusal
+	held   *apicall.Answer // the beginning of an Event's, which may be the store's refusal, or have to wait for the link
 	cut    bool            // the answer was ended, and the rest is dropped
 	relay  atomic.Pointer[upstream.Relay]
 }
 
-// take is h2's Take. It refuses an Event that its gate has barred before the body is read.
+// take is h2's Take. It refuses an Event that its gate has barred before the body is read, unless the refusal would have to wait for the link.
 func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	path, query, _ := strings.Cut(head.URI, "?")
 	if !plain(head, path) {
@@ -65,7 +65,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	if f.renews() {
 		peer.Renews(f.began)
 	}
-	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) {
+	if f.consider(head.Fields); f.Kind == apicall.Event && f.gate().Bars(f.tenant(), f.caller.Account()) && f.link.HasRoomForEvent() {
 		f.countRefusal(shed)
 		return h2.Refusal{RetryAfter: apicall.RetryAfter(), Hold: h.brake.Hold()}
 	}
@@ -138,8 +138,6 @@ func (f *framed) Released() {
 	f.read.End(false)
 }
 
-func (f *framed) reply(a apicall.Answer) { f.stream.Answer(a.Status, a.Fields, a.Body) }
-
 func (f *framed) forward() {
 	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f, Server: f.preferredServer()}
 	f.prepareToServe(relay)
@@ -154,7 +152,7 @@ func (f *framed) forward() {
 }
 
 func (f *framed) Began(status int, fields []h2.Field, last bool) {
-	if f.mayBeRefusal(status) && !last {
+	if f.Kind == apicall.Event && !last {
 		f.held = &apicall.Answer{Status: status, Fields: slices.Clone(fields)}
 	} else {
 		f.begin(status, fields, last)
@@ -180,10 +178,15 @@ func (f *framed) Received(data []byte, last bool) {
 	}
 	if held := f.held; held != nil {
 		switch held.Body = append(held.Body, data...); {
-		case !last && len(held.Body) < apicall.MostRefusalBytes:
+		case !last && len(held.Body) < mostHeldBytes:
 			return
-		case last && apicall.StoreRefused(held.Body):
+		case last && f.mayBeRefusal(held.Status) && apicall.StoreRefused(held.Body):
 			f.Failed(errStoreRefused)
+			return
+		case last:
+			f.status = held.Status
+			f.forwarded(held.Status, f.relay.Load().Server, f.sent)
+			f.reply(*held)
 			return
 		}
 		f.held, data = nil, held.Body
@@ -195,6 +198,9 @@ func (f *framed) Received(data []byte, last bool) {
 	}
 	f.stream.Write(data, last)
 	f.flushStream(last)
+	if last {
+		f.link.SentUrgently(f.stream.Socket(), len(data))
+	}
 }
 
 // passEvents ends a watch whose caller is behind, if there is no room for what that has yet to take.

@@ -13,6 +13,7 @@
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
 //	served     takes a list or a watch back once an apiserver has accepted it, if many callers share its objects
+//	linkqueue  holds its answer back, if it is an Event, a list or a served watch, while the gateway's network link is full
 //
 // Package balance decides when callers are sent to another gateway.
 //
@@ -111,7 +112,7 @@ func Start(listen func() (net.Listener, error), o Options) (_ *Gateway, err erro
 	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
-	g.handler.served = served.Start(ctx, served.Options{APIServers: g.apiservers, Room: g.handler.room, Bytes: o.Memory / 16, Log: o.Log})
+	g.handler.served = served.Start(ctx, served.Options{APIServers: g.apiservers, Room: g.handler.room, Link: g.handler.link, Bytes: o.Memory / 16, Log: o.Log})
 	listener, err := listen()
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/gate"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/linkqueue"
 	"example.com/keyspace.git/internal/gateway/listgate"
 	"example.com/keyspace.git/internal/gateway/podstatus"
 	"example.com/keyspace.git/internal/gateway/room"
@@ -57,6 +58,7 @@ type handler struct {
 	brake                      gate.Brake
 	watches                    *watches
 	served                     *served.Server
+	link                       *linkqueue.Link
 	apiservers                 *upstream.Set
 	usage                      *usage.Ledger
 	caps                       usage.Caps
@@ -73,7 +75,7 @@ func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
-		usage: usage.NewLedger(), log: log,
+		usage: usage.NewLedger(), link: linkqueue.New(), log: log,
 		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(time.Now()), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }

@@ -24,6 +24,8 @@ type Peer struct {
 	// Leaving ends when it is sent away, or its connection ends. Watches counts those that it has open.
 	Leaving context.Context
 	Watches atomic.Int32
+	// HeldAnswers counts those to its Events that wait for the link.
+	HeldAnswers atomic.Int32
 
 	sendAway  context.CancelFunc
 	account   atomic.Uint64 // of a known caller on it, or 0
@@ -43,6 +45,9 @@ func PeerOf(ctx context.Context) *Peer { return ctx.Value(peerKey{}).(*Peer) }
 
 // Account returns the ID of the first known caller on the connection, or 0.
 func (p *Peer) Account() uint64 { return p.account.Load() }
+
+// Socket returns that of the connection.
+func (p *Peer) Socket() *poll.Socket { return &p.socket.Socket }
 
 // SendAway tells the caller to make its next requests on a new connection. This one ends once those under way have.
 func (p *Peer) SendAway() { p.sendAway() }

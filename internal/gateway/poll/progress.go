@@ -8,20 +8,20 @@ import (
 
 // Progress is what TCP knows of a socket's output.
 type Progress struct {
-	// Acknowledged counts the bytes that the peer has ever acknowledged, and Pending those that it has yet to.
-	Acknowledged, Pending int64
-	ShortestTrip          time.Duration
+	// Acknowledged counts the bytes that the peer has ever acknowledged, InFlight those that have left since, and Unsent those that have yet to.
+	Acknowledged, InFlight, Unsent int64
+	ShortestTrip                   time.Duration
 }
 
-// Progress reports false if the socket has ended, or the system does not tell.
+// Progress reports false if the socket has ended or was never adopted, or the system does not tell.
 func (s *Socket) Progress() (Progress, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ended {
+	if s.ended || s.queue == nil {
 		return Progress{}, false
 	}
 	progress, ok := progressOf(s.file)
-	progress.Pending += int64(len(s.backlog))
+	progress.Unsent += int64(len(s.backlog))
 	return progress, ok
 }
 

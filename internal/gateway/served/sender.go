@@ -5,13 +5,13 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"example.com/keyspace.git/internal/gateway/linkqueue"
 )
 
 const (
 	// On a single core, a worker sleeps for restFor after each workFor. Go looks at the network only when a core has nothing else to run.
 	workFor, restFor = time.Millisecond, 50 * time.Microsecond
-	// A full link is looked at again after this long.
-	linkWait = 250 * time.Microsecond
 	// turnBytes is how much one answer sends before the next has its turn.
 	turnBytes = 64 << 10
 )
@@ -26,8 +26,7 @@ type sender struct {
 	last    int // the queue that has had the last turn
 	stopped bool
 
-	linkMu sync.Mutex
-	link   link
+	link *linkqueue.Link
 }
 
 // A queue has answers in the order in which they were woken.
@@ -51,8 +50,8 @@ func (q *queue) pop() *Answer {
 	return a
 }
 
-func startSender(ctx context.Context) *sender {
-	s := &sender{link: link{window: leastWindow}}
+func startSender(ctx context.Context, link *linkqueue.Link) *sender {
+	s := &sender{link: link}
 	s.filled.L = &s.mu
 	cores := runtime.GOMAXPROCS(0)
 	for range max(1, cores/2) {
@@ -103,7 +102,11 @@ func (s *sender) pop() *Answer {
 func (s *sender) work(hasOnlyCore bool) {
 	rested := time.Now()
 	for a := s.pop(); a != nil; a = s.pop() {
-		s.awaitLink(a.stream.Socket(), a.turn())
+		sent := a.turn()
+		if sent > 0 {
+			s.link.SentBulk(a.stream.Socket(), sent)
+			s.link.AwaitRoomForBulk()
+		}
 		if time.Since(rested) < workFor {
 			continue
 		}
@@ -113,18 +116,5 @@ func (s *sender) work(hasOnlyCore bool) {
 			runtime.Gosched() // for the goroutines that the turns have woken
 		}
 		rested = time.Now()
-	}
-}
-
-// awaitLink counts a turn, and returns when the link has room for another. The other workers wait for the lock meanwhile.
-func (s *sender) awaitLink(to socket, bytes int) {
-	if bytes == 0 {
-		return
-	}
-	s.linkMu.Lock()
-	defer s.linkMu.Unlock()
-	s.link.wrote(time.Now(), to, int64(bytes))
-	for s.link.full(time.Now()) {
-		time.Sleep(linkWait)
 	}
 }

@@ -6,7 +6,7 @@
 //	read.go      which requests can be served
 //	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go and gap.go
 //	snapshot.go  one list that many callers share, as snapshots.go arranges
-//	answer.go    one caller's place in those, to which sender.go gives turns as link.go allows
+//	answer.go    one caller's place in those, to which sender.go gives turns as the link allows
 package served
 
 import (
@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/keyspace.git/internal/gateway/linkqueue"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/gateway/watchstream"
@@ -27,6 +28,7 @@ var mediaTypes = [...]string{watchstream.JSON: "application/json", watchstream.P
 type Options struct {
 	APIServers *upstream.Set
 	Room       *room.Room
+	Link       *linkqueue.Link
 	// Bytes is the most that all feeds' logs may hold together. The snapshots may hold as much again.
 	Bytes int64
 	Log   *slog.Logger
@@ -53,7 +55,7 @@ type feedKey struct {
 
 // Start returns a server that runs until ctx ends.
 func Start(ctx context.Context, o Options) *Server {
-	return &Server{Options: o, ctx: ctx, sender: startSender(ctx), feeds: map[feedKey]*Feed{}}
+	return &Server{Options: o, ctx: ctx, sender: startSender(ctx, o.Link), feeds: map[feedKey]*Feed{}}
 }
 
 // Feed returns the feed for a read that an apiserver has accepted, and starts it if need be.

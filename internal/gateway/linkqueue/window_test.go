@@ -1,4 +1,4 @@
-package served
+package linkqueue
 
 import (
 	"math/rand/v2"
@@ -20,7 +20,7 @@ const eventBytes = 13000
 
 func (w simulatedWrite) Progress() (poll.Progress, bool) {
 	if w.now.Before(w.acknowledged) {
-		return poll.Progress{Pending: eventBytes, ShortestTrip: w.trip}, true
+		return poll.Progress{InFlight: eventBytes, ShortestTrip: w.trip}, true
 	}
 	return poll.Progress{Acknowledged: eventBytes, ShortestTrip: w.trip}, true
 }
@@ -33,7 +33,7 @@ func TestFanOutFillsALinkAndKeepsItsQueueShort(t *testing.T) {
 		{3e8, 0, 0.9, 200 * time.Microsecond}, {1e9, 0, 0.9, time.Millisecond}, {1e10, 0, 0.9, 200 * time.Microsecond},
 		{1e9, 0, 0.8, 30 * time.Millisecond}, {1e9, 0.33, 0.8, time.Millisecond}, {1e9, 1, 0.5, time.Millisecond},
 	} {
-		dice, l := rand.New(rand.NewPCG(1, 0)), link{window: leastWindow}
+		dice, l := rand.New(rand.NewPCG(1, 0)), window{size: firstWindow}
 		began := time.Now()
 		now, drained := began, began
 		each := time.Duration(8 * eventBytes / c.bitsPerSecond * float64(time.Second))
@@ -50,7 +50,7 @@ func TestFanOutFillsALinkAndKeepsItsQueueShort(t *testing.T) {
 			if dice.Float64() < c.vanished {
 				w.acknowledged = now.Add(time.Hour)
 			}
-			l.wrote(now, w, eventBytes)
+			l.wrote(now, w, eventBytes, false)
 			now = now.Add(3 * time.Microsecond)
 		}
 		slices.Sort(queues)

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/linkqueue"
+)
+
+const (
+	// mostHeldAnswers for one connection leave it streams for its Leases, if its client does not wait for answers.
+	mostHeldAnswers = 32
+	// An apiserver's answer to an Event is passed on whole, unless it is longer than this.
+	mostHeldBytes = 4 << 10
+)
+
+// reply sends a whole answer. While the link is full it holds back one for an Event, and with that its node's next Event.
+func (f *framed) reply(a apicall.Answer) {
+	if f.Kind != apicall.Event {
+		f.stream.Answer(a.Status, a.Fields, a.Body)
+		f.link.SentUrgently(f.stream.Socket(), len(a.Body))
+		return
+	}
+	if f.link.HasRoomForEvent() || f.peer.HeldAnswers.Load() >= mostHeldAnswers {
+		f.answerEvent(a)
+		return
+	}
+	kept := apicall.Answer{Status: a.Status, Fields: slices.Clone(a.Fields), Body: bytes.Clone(a.Body)}
+	f.peer.HeldAnswers.Add(1)
+	f.link.Hold(f.tenant(), func() {
+		f.peer.HeldAnswers.Add(-1)
+		f.answerEvent(kept)
+	})
+}
+
+func (f *framed) answerEvent(a apicall.Answer) {
+	f.stream.Answer(a.Status, a.Fields, a.Body)
+	f.link.SentEvent(f.stream.Socket(), len(a.Body))
+}
+
+// A listWriter sends a forwarded list no faster than the link has room for.
+type listWriter struct {
+	http.ResponseWriter
+	link   *linkqueue.Link
+	socket linkqueue.Socket
+	begun  bool
+}
+
+func (w *listWriter) Write(p []byte) (int, error) {
+	if w.begun {
+		w.link.AwaitRoomForBulk()
+	}
+	w.begun = true
+	n, err := w.ResponseWriter.Write(p)
+	w.link.SentBulk(w.socket, n)
+	return n, err
+}
+
+// Unwrap is for http.ResponseController.
+func (w *listWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
