@@ -218,7 +218,7 @@ func (g *gatewayTest) alerts(t *testing.T) {
 	}
 	for _, selector := range selectors {
 		wanted := []string{""}
-		for _, label := range regexp.MustCompile(`(\w+)=~?"([^"]*)"`).FindAllStringSubmatch(selector[2], -1) {
+		for _, label := range regexp.MustCompile(`(\w+)!?=~?"([^"]*)"`).FindAllStringSubmatch(selector[2], -1) {
 			for value := range strings.SplitSeq(label[2], "|") {
 				wanted = append(wanted, fmt.Sprintf("%s=%q", label[1], value))
 			}
