@@ -1,65 +1,96 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
+	"regexp"
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
-	"example.com/keyspace.git/internal/gateway/objects"
 )
 
-// kubectl prints nothing until it has every page of a list, so in a flood its user would wait for minutes. See journal/the-on-call-view.md.
+// kubectl asks for five pages a second at most, and prints nothing until it has all, so in a flood its user would wait for minutes.
+// See journal/the-on-call-view.md.
 const (
-	kubectlPage = 500 // its default --chunk-size
-	// A list is refused if it has more pages than this, and they would take longer than this.
-	fewEventPages, longestEventList = 20, 10 * time.Second
+	kubectlPage, kubectlPace = "500", time.Second / 5
+	// A list is refused if it has more pages to come than this, and they would take longer than this.
+	fewEventPages, longestEventList = 10, 15 * time.Second
+	listHeadBytes                   = 2 << 10
 )
 
-// refuseLongEventList times one page of the Events that kubectl is about to list, as the caller, and says what to ask instead if all would take too long.
-// It returns nil for any other request, and if that page is not given.
-func (r *handled) refuseLongEventList(out *http.Request) *apierrors.StatusError {
-	if !r.beginsKubectlsEventList(out) {
+var continueInJSON = regexp.MustCompile(`^[^\[]*"continue":\s*"([^"]+)"`)
+
+// continueToken reads the start of a list, where an apiserver writes the metadata. It returns "" for the last page.
+func continueToken(head []byte) string {
+	envelope, isProtobuf := bytes.CutPrefix(head, []byte("k8s\x00"))
+	if !isProtobuf {
+		if found := continueInJSON.FindSubmatch(head); found != nil {
+			return string(found[1])
+		}
+		return ""
+	}
+	_, _, kindBytes := protowire.ConsumeField(envelope)
+	list := envelope[min(max(kindBytes, 0)+1, len(envelope)):] // after its tag
+	_, lengthBytes := protowire.ConsumeVarint(list)
+	list = list[max(lengthBytes, 0):]
+	_, _, metadataBytes := protowire.ConsumeField(list)
+	var onlyMetadata metav1.List
+	_ = onlyMetadata.Unmarshal(list[:max(metadataBytes, 0)]) // which leaves it empty if the head is cut short
+	return onlyMetadata.Continue
+}
+
+// isKubectlsEventPage reports whether a request is for Events, in kubectl's default pages.
+func (r *handled) isKubectlsEventPage(out *http.Request) bool {
+	return r.Kind == apicall.List && strings.HasSuffix(r.path, "/events") && strings.HasPrefix(out.UserAgent(), "kubectl/") && out.URL.Query().Get("limit") == kubectlPage
+}
+
+// refuseLongEventList judges by one page how long the rest of its list would take, and says what to ask instead if that is too long.
+// It returns nil if it cannot tell. The page, which must not be compressed, can then still be read.
+func (r *handled) refuseLongEventList(out *http.Request, page *http.Response, took time.Duration) *apierrors.StatusError {
+	next := continueToken(peek(page, listHeadBytes))
+	if next == "" {
 		return nil
 	}
-	page := out.Clone(out.Context())
-	page.URL.RawQuery = url.Values{"limit": {strconv.Itoa(kubectlPage)}}.Encode() // with a selector, an apiserver would not say how many remain
-	page.Header.Del("Accept-Encoding")
-	began := time.Now()
-	response, _, err := r.apiservers.Send(page, r.Kind, r.caller, nil)
-	if err != nil {
+	left := r.eventsFrom(out, next)
+	if left == 0 {
 		return nil
+	}
+	passed := r.eventsFrom(out, out.URL.Query().Get("continue")) - left // with a selector, more than the page holds
+	if passed <= 0 {
+		return nil
+	}
+	pages := left / passed
+	rest := time.Duration(pages) * max(took, kubectlPace)
+	if pages <= fewEventPages || rest <= longestEventList {
+		return nil
+	}
+	return apierrors.NewTooManyRequests(fmt.Sprintf("this list has %d more Events to read, which would take about %v. "+
+		"`keyspace top` names the namespace and the workload that flood. Ask for one object's Events, with `kubectl describe` or `kubectl events --for`, "+
+		"or for another namespace's. To wait for all of them, add --chunk-size=5000", left, rest.Round(time.Second)), 0)
+}
+
+// eventsFrom asks an apiserver, as the caller, how many Events a list has yet to pass from a token on. It returns 0 if it is not told.
+func (r *handled) eventsFrom(out *http.Request, token string) int64 {
+	count := out.Clone(out.Context())
+	count.URL.RawQuery = url.Values{"limit": {"1"}, "continue": {token}}.Encode() // with a selector, an apiserver would not say
+	count.Header.Set("Accept", "application/json")
+	response, _, err := r.apiservers.Send(count, r.Kind, r.caller, nil)
+	if err != nil {
+		return 0
 	}
 	defer response.Body.Close()
 	var list struct{ Metadata metav1.ListMeta }
 	err = json.NewDecoder(response.Body).Decode(&list)
 	if err != nil || list.Metadata.RemainingItemCount == nil {
-		return nil
+		return 0
 	}
-	events := kubectlPage + *list.Metadata.RemainingItemCount
-	pages := events / kubectlPage
-	whole := time.Since(began) * time.Duration(pages)
-	if pages <= fewEventPages || whole <= longestEventList {
-		return nil
-	}
-	return apierrors.NewTooManyRequests(fmt.Sprintf("this list would read %d Events, which could take %v. "+
-		"`keyspace top` names the namespace and the workload that flood. Ask for one object's Events, with `kubectl describe` or `kubectl events --for`, "+
-		"or for another namespace's. To wait for all of them, add --chunk-size=5000", events, whole.Round(time.Second)), 0)
-}
-
-func (r *handled) beginsKubectlsEventList(out *http.Request) bool {
-	if r.Kind != apicall.List || !strings.HasSuffix(r.path, "/events") || !strings.HasPrefix(out.UserAgent(), "kubectl/") {
-		return false
-	}
-	query := out.URL.Query()
-	selector := query.Get("fieldSelector")
-	_, namesObject := objects.About(selector)
-	return query.Get("limit") == strconv.Itoa(kubectlPage) && !query.Has("continue") && !namesObject && !strings.Contains(selector, ".name=")
+	return 1 + *list.Metadata.RemainingItemCount
 }

@@ -3,47 +3,66 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/runtime"
 )
+
+// listEvents answers for a namespace that is named by its number of Events. The selector is how many of those a page passes.
+func listEvents(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	all, _ := strconv.Atoi(strings.Split(r.URL.Path, "/")[4])
+	from, _ := strconv.Atoi(query.Get("continue"))
+	passed, _ := strconv.Atoi(query.Get("fieldSelector"))
+	switch {
+	case query.Get("limit") == "1":
+		fmt.Fprintf(w, `{"metadata":{"continue":"%d","remainingItemCount":%d},"items":[{}]}`, from+1, all-from-1)
+	case from+passed < all:
+		fmt.Fprintf(w, `{"metadata":{"continue":"%d"},"items":["%s"]}`, from+passed, strings.Repeat("e", 9000))
+	default:
+		fmt.Fprintf(w, `{"metadata":{},"items":[{"continue":"1"},"%s"]}`, strings.Repeat("e", 9000))
+	}
+}
 
 func TestKubectlIsToldWhatToAskInsteadOfAFloodsEvents(t *testing.T) {
 	t.Parallel()
-	const kubectl, warnings = "User-Agent: kubectl/v1.34.3", "?limit=500&fieldSelector=type%3DWarning"
-	var selected atomic.Int64
-	admin := before(t, func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Query().Has("fieldSelector"):
-			selected.Add(1)
-		case strings.Contains(r.URL.Path, "/secret/"):
-			w.WriteHeader(http.StatusForbidden)
-		case strings.Contains(r.URL.Path, "/quiet/"):
-			fmt.Fprint(w, `{"metadata": {"remainingItemCount": 9000}}`)
-		default:
-			time.Sleep(10 * time.Millisecond)
-			fmt.Fprint(w, `{"metadata": {"remainingItemCount": 999500}}`)
-		}
-	}).client(nil)
-	for _, path := range []string{eventPath, "/api/v1/events", "/apis/events.k8s.io/v1/events"} {
-		got := admin.call("GET", path+warnings, "", kubectl, token("admin", 0))
-		if got.want(t, 429); got.header.Get("Retry-After") != "" || !strings.Contains(got.body, "1000000 Events") || selected.Load() != 0 {
-			t.Errorf("%s gave %v", path, got)
+	const kubectl, flood = "User-Agent: kubectl/v1.34.3", "/api/v1/namespaces/1000000/events?"
+	admin := before(t, listEvents).client(nil)
+	for query, left := range map[string]string{"fieldSelector=500": "999500", "fieldSelector=5000": "995000", "fieldSelector=500&continue=500000": "499500"} {
+		got := admin.call("GET", flood+"limit=500&"+query, "", kubectl, token("admin", 0))
+		if got.want(t, 429); got.header.Get("Retry-After") != "" || !strings.Contains(got.body, left+" more Events") {
+			t.Errorf("%s gave %v", query, got)
 		}
 	}
-	for i, call := range [][2]string{
-		{"/api/v1/namespaces/quiet/events" + warnings, kubectl},
-		{"/api/v1/namespaces/secret/events" + warnings, kubectl},
-		{eventPath + warnings, "User-Agent: exporter/v1"},
-		{eventPath + warnings + "&continue=abc", kubectl},
-		{eventPath + "?limit=5000&fieldSelector=type%3DWarning", kubectl},
-		{eventPath + "?limit=500&fieldSelector=involvedObject.name%3Dcart", kubectl},
-		{eventPath + "?limit=500&fieldSelector=metadata.name%3Dcart.1", kubectl},
-		{"/api/v1/pods" + warnings, kubectl},
+	for _, call := range [][2]string{
+		{"/api/v1/namespaces/5000/events?limit=500&fieldSelector=500", kubectl},
+		{flood + "limit=500&fieldSelector=100000", kubectl},
+		{flood + "limit=500&fieldSelector=1000000", kubectl},
+		{flood + "limit=500&fieldSelector=500&continue=995000", kubectl},
+		{flood + "limit=5000&fieldSelector=5000", kubectl},
+		{flood + "limit=500&fieldSelector=500", "User-Agent: exporter/v1"},
+		{"/api/v1/namespaces/1000000/pods?limit=500&fieldSelector=500", kubectl},
 	} {
-		if admin.call("GET", call[0], "", call[1], token("admin", 0)).want(t, 200); selected.Load() != int64(i+1) {
-			t.Fatalf("%v was not forwarded once", call)
+		got := admin.call("GET", call[0], "", call[1], token("admin", 0))
+		if got.want(t, 200); !strings.HasPrefix(got.body, `{"metadata"`) || !strings.HasSuffix(got.body, strings.Repeat("e", 9000)+`"]}`) {
+			t.Errorf("the page of %v is not whole", call)
+		}
+	}
+}
+
+func TestAListsTokenIsReadFromAnyStartOfItsProtobuf(t *testing.T) {
+	for _, want := range []string{"", "next"} {
+		list := corev1.EventList{Items: []corev1.Event{{Message: strings.Repeat("e", 300)}}}
+		list.ResourceVersion, list.Continue = "7", want
+		envelope := runtime.Unknown{TypeMeta: runtime.TypeMeta{APIVersion: "v1", Kind: "EventList"}, Raw: must(list.Marshal())}
+		whole := append([]byte("k8s\x00"), must(envelope.Marshal())...)
+		for cut := range whole {
+			if got := continueToken(whole[:cut]); got != want && (got != "" || cut > 50) {
+				t.Fatalf("the first %d bytes give %q, not %q", cut, got, want)
+			}
 		}
 	}
 }

@@ -50,23 +50,22 @@ func keepUnchanged(r *httputil.ProxyRequest) {
 
 // RoundTrip is for the ReverseProxy.
 func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
-	if refusal := r.refuseLongEventList(out); refusal != nil {
-		return nil, refusal
+	eventPage := r.isKubectlsEventPage(out)
+	if eventPage {
+		out.Header.Del("Accept-Encoding")
 	}
 	sent := time.Now()
 	response, from, err := r.apiservers.Send(out, r.Kind, r.caller, r.preferredServer())
 	if err != nil {
 		return nil, err
 	}
-	if r.mayBeRefusal(response.StatusCode) {
-		body := bufio.NewReader(response.Body)
-		if start, _ := body.Peek(apicall.MostRefusalBytes); apicall.StoreRefused(start) { // a later read meets the error
-			return nil, errors.Join(errStoreRefused, response.Body.Close())
+	if r.mayBeRefusal(response.StatusCode) && apicall.StoreRefused(peek(response, apicall.MostRefusalBytes)) {
+		return nil, errors.Join(errStoreRefused, response.Body.Close())
+	}
+	if eventPage {
+		if refusal := r.refuseLongEventList(out, response, time.Since(sent)); refusal != nil {
+			return nil, errors.Join(refusal, response.Body.Close())
 		}
-		response.Body = struct {
-			io.Reader
-			io.Closer
-		}{body, response.Body}
 	}
 	if r.read != nil && response.StatusCode != http.StatusSwitchingProtocols {
 		r.read.Began(response.StatusCode, response.Header.Get("Content-Encoding"))
@@ -78,6 +77,17 @@ func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 		response.Body = watchBody{response.Body}
 	}
 	return response, nil
+}
+
+// peek returns the start of an answer's body, and leaves it to be read. A later read meets any error.
+func peek(response *http.Response, bytes int) []byte {
+	body := bufio.NewReaderSize(response.Body, bytes)
+	start, _ := body.Peek(bytes)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, response.Body}
+	return start
 }
 
 func (r *handled) fail(w http.ResponseWriter, _ *http.Request, err error) {
