@@ -190,3 +190,8 @@ The node's own watch had not brought a deletion either, so the pod had probably 
 
 The other explanation is that a get missed a key, or that a delete was lost. No other check of the run saw either, nor did the clients' record of 515,000 calls.
 To settle it, the drill must keep a DELETE's 404 apart from a GET's and from a success, and try again after the first, as a kubelet does.
+
+## Whose end of the path?
+
+The third run could not say whether the nodes' machines or the gateways' held the renewals up, and one machine cannot either, since it has no tunnels. So the same job is played with 30 machines of nodes in place of 20, and the same 12 gateways.
+If the lease p99 stays at seconds, the gateways' links are the limit. The run also shows whether the drill's wrong answer comes back, now that it tells the two 404s apart.
