@@ -64,7 +64,7 @@ func startProcess(m *machine, log *wal.Log) {
 		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id, "as", m.member), InflightBytes: cmp.Or(m.inflightBytes, 1<<20),
 		Hasty: m.class().Policy().HastyElections, Dozes: m.dozes || m.fellowStripes() > 0,
-		Placement: m.placement(), Clock: m.sealClock,
+		Placement: m.placement(), Clock: m.sealClock, LeapBytes: m.leapBytes,
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)

@@ -66,6 +66,7 @@ type world struct {
 	normal               bool          // its class, if it has three replicas at most
 	dozes                bool          // as a stripe does
 	inflightBytes        uint64        // or 0 for the usual
+	leapBytes            int64         // or 0, with which a follower leaps however little it has missed
 	clockSkip            time.Duration // that has passed for seals alone
 }
 

@@ -11,6 +11,7 @@ func eachZoneLoss(t *testing.T, test func(w *world, replicas []*machine, seed ui
 		w := newWorld(seed, nil)
 		t.Cleanup(w.stop)
 		w.network.latency = 2 * time.Millisecond
+		w.leapBytes = 8 << 20 // the product's. With none, a new leader spends 120 ms on a leap over a few small entries
 		w.start(5, 5)
 		w.awaitRecovery()
 		w.runFor(15 * time.Second) // until the first election's waits are forgotten
