@@ -205,7 +205,7 @@ At 0.7 s a trip it took 6.6 s, and at 1.3 s it failed. With three trips it takes
 - [A new group stays down if a disk goes back during its first election.](bugs/an-old-disk-at-the-first-election.md) That is open.
 - Seed 485 of `TestRestriping` panicked in Raft as a follower stood for election. Commit 6f987611 has the fix.
 - Two rare failures were only glanced at, and are outside the seeds that CI runs. In 1 of 400 seeds of `TestGaps` a new voter stayed 200 entries behind, and the members did not settle in 30 s.
-  In 1 of 100 seeds of `TestTheLongestLogDoesNotWaitForItsTurn` the new leader takes 372 ms, since a follower leaps over one entry. Any change of the dice can bring either into CI's seeds.
+  In 1 of 100 seeds of `TestTheLongestLogDoesNotWaitForItsTurn` the new leader takes 372 ms, since a follower leaps over one entry. Both [are now explained](bugs/a-second-failover-waited-for-a-gap.md#the-rare-failures-of-the-scenes).
 
 ## Landing it
 

@@ -33,3 +33,24 @@ func TestATailReplacesNoEntryThatALeaderStillCountsOn(t *testing.T) {
 		}
 	}
 }
+
+// The whole replica ends with an entry that was never committed, and has heard of no later term than that of the tail's entries.
+func TestATailOfThePresentTermReplacesAnUncommittedEntry(t *testing.T) {
+	s := leaderScript(t)
+	before, old, current := s.last, s.Term()+1, s.Term()+2
+	index := before.Index + 1
+	appendOf := func(from, term uint64) *raftpb.Message {
+		return &raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: &from, To: new(uint64(1)), Term: &term, LogTerm: &before.Term, Index: &before.Index,
+			Entries: []*raftpb.Entry{{Term: &term, Index: &index}},
+		}
+	}
+	s.Step(Message{From: 2, Proven: true, Raft: appendOf(2, old)})
+	s.sync()
+	s.election.forgetLeader("the script says so")
+	s.Step(Message{From: 3, Proven: true, Tail: appendOf(nobody, current)})
+	s.sync()
+	if want := (Position{Term: current, Index: index}); s.last != want {
+		t.Errorf("the log ends at %v, not %v", s.last, want)
+	}
+}

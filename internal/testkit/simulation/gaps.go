@@ -12,6 +12,7 @@ import (
 func RunGaps(seed uint64, trace io.Writer) (Result, error) {
 	w := newWorld(seed, trace)
 	w.fillsTake, w.inflightBytes = pick(w, 100*time.Millisecond, time.Second, 3*time.Second), pick(w, uint64(4<<10), 1<<20)
+	w.network.ordersInCalm = w.inflightBytes < 1<<20 // with so small a window, resends after reordering can keep a follower behind the load for good
 	w.after(500*time.Millisecond, func() { w.swapAbsentees(nil) })
 	return play(seed, []*world{w}, w.playActs)
 }

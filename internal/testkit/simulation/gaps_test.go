@@ -20,6 +20,9 @@ func TestGaps(t *testing.T) {
 
 // openGaps has as many followers as may be spared miss some writes. It then kills all who have those but one, and lets nothing that was missed arrive.
 func openGaps(w *world) (away []*machine) {
+	w.require(recoveryLimit, "an earlier gap is not filled", func() bool { // a follower leaps over one at a time
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process != nil && m.process.log.Gap().After != 0 })
+	})
 	var killed []*machine
 	leader := w.leader()
 	for i := range w.minority() {

@@ -18,6 +18,10 @@ type network struct {
 	loss, duplication, straying float64
 
 	cuts map[route]*cut
+
+	// ordersInCalm has each route keep its messages' order once the faults have ended, as TCP does.
+	ordersInCalm bool
+	lastArrival  map[route]time.Duration
 }
 
 type route struct{ from, to uint64 }
@@ -29,7 +33,7 @@ type cut struct {
 }
 
 func newNetwork(w *world) network {
-	return network{world: w, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond), tied: w.chance(0.5), cuts: map[route]*cut{}}
+	return network{world: w, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond), tied: w.chance(0.5), cuts: map[route]*cut{}, lastArrival: map[route]time.Duration{}}
 }
 
 func (n *network) send(from, to uint64, deliver func()) {
@@ -45,7 +49,12 @@ func (n *network) send(from, to uint64, deliver func()) {
 	if n.chance(n.duplication) {
 		n.after(n.upTo(time.Second), deliver)
 	}
-	n.after(n.delay(), deliver)
+	delay := n.delay()
+	if r := (route{from, to}); n.ordersInCalm && n.calm {
+		delay = max(delay, n.lastArrival[r]+1-n.now)
+		n.lastArrival[r] = n.now + delay
+	}
+	n.after(delay, deliver)
 }
 
 func (n *network) delay() time.Duration {
