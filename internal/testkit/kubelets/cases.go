@@ -20,6 +20,8 @@ type Case struct {
 	Agents  bool          `json:"agents"`   // an agent on each node reads in a loop
 	// AgentPath is what the agents read, or "" for the Load's.
 	AgentPath string `json:"agent_path,omitempty"`
+	// AgentsNeverPause overrides the Load's pause between an agent's reads.
+	AgentsNeverPause bool `json:"agents_never_pause,omitempty"`
 	// Fault begins a fifth of the way into the trouble, and lasts until its end.
 	Fault plane.Fault `json:"fault,omitzero"`
 }
@@ -37,6 +39,7 @@ var troubles = map[string]Case{
 	"selecting-agents":  {Agents: true, AgentPath: "/api/v1/pods?labelSelector=no-pod-has-this"},
 	"uncached-agents":   {Agents: true, AgentPath: "/api/v1/events"}, // of which no apiserver has a cache
 	"custom-agents":     {Agents: true, AgentPath: fleet.WidgetsPath},
+	"getting-agents":    {Agents: true, AgentPath: "/api/v1/namespaces/default", AgentsNeverPause: true},
 	"frozen-apiservers": {Fault: plane.Fault{Action: plane.Pause, Victim: "apiservers"}},
 	"killed-apiserver":  {Fault: plane.Fault{Action: plane.Kill, Victim: "apiserver"}},
 	"restarted-gateway": {Fault: plane.Fault{Action: plane.Restart, Victim: "gateway"}},
@@ -68,7 +71,7 @@ func ParseCase(text string, flood time.Duration, fault plane.Fault) (c Case, err
 		case trouble.Agents && c.Agents:
 			return c, fmt.Errorf("the case %q has two kinds of agents, and may have one", text)
 		case trouble.Agents:
-			c.AgentPath = trouble.AgentPath
+			c.AgentPath, c.AgentsNeverPause = trouble.AgentPath, trouble.AgentsNeverPause
 		}
 		c.Events, c.Rollout, c.Agents = c.Events || trouble.Events, c.Rollout || trouble.Rollout, c.Agents || trouble.Agents
 	}

@@ -151,7 +151,11 @@ func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time
 	undone := make(chan struct{})
 	do(c.Events, func() { p.nodes.Flood(ends) })
 	do(c.Agents, func() {
-		p.nodes.RunAgents(fleet.AgentOrders{Path: cmp.Or(c.AgentPath, p.Load.Pods.AgentPath), Until: ends})
+		orders := fleet.AgentOrders{Path: cmp.Or(c.AgentPath, p.Load.Pods.AgentPath), Pause: p.Load.Pods.AgentPause, Until: ends}
+		if c.AgentsNeverPause {
+			orders.Pause = 0
+		}
+		p.nodes.RunAgents(orders)
 	})
 	do(p.hasPods() && !p.OnlyNodes, func() { p.operator.Work(ctx, undone) })
 	if c.Fault != (plane.Fault{}) {

@@ -25,6 +25,7 @@ const AgentReads = "agents' reads"
 // AgentOrders say what agents read, and until when. If the path's query has a limit, one read is all the pages.
 type AgentOrders struct {
 	Path  string
+	Pause time.Duration // after each read
 	Until time.Time
 }
 
@@ -45,7 +46,7 @@ func (c *Crew) RunAgents(o AgentOrders, _ *struct{}) error {
 		}
 		agents.Go(func() {
 			defer connection.close()
-			for wait := rand.N(time.Second); pause.For(ctx, wait) && ctx.Err() == nil; wait = c.Pods.AgentPause {
+			for wait := rand.N(time.Second); pause.For(ctx, wait) && ctx.Err() == nil; wait = o.Pause {
 				c.readAsAgent(ctx, client.RESTClient(), o.Path)
 			}
 		})
