@@ -33,18 +33,36 @@ func (f *Fleet) watchLeases(ctx context.Context) error {
 func (f *Fleet) count(name string) { f.recorder.Count("the administrator's "+name, 1) }
 
 func (f *Fleet) watchAsAdmin(ctx context.Context) error {
-	watches := []*watcher{{start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness}}
+	err := keepWatching(ctx, f.count, &watcher{start: f.Admin.CoreV1().Nodes().Watch, list: f.listNodes, see: f.seeReadiness})
+	if err != nil || !f.WatchEvents {
+		return err
+	}
+	var watches []*watcher
 	for _, namespace := range f.Namespaces() {
-		if !f.WatchEvents {
-			break
-		}
-		watches = append(watches, &watcher{start: bulkWatch(f.Admin.CoreV1().RESTClient(), namespace, "events"), once: true, see: func(event metav1.Object) {
-			if s, c := f.sight(event.(*corev1.Event)); c != nil {
+		watches = append(watches, f.eventWatcher(namespace))
+	}
+	return keepWatching(ctx, func(name string) { f.count(name + " of Events") }, watches...)
+}
+
+// eventWatcher must be opened before the nodes write any Event. If it loses its place, it goes on from the present.
+// The writes that it has skipped then count as never delivered.
+func (f *Fleet) eventWatcher(namespace string) *watcher {
+	return &watcher{
+		start: bulkWatch(f.Admin.CoreV1().RESTClient(), namespace, "events"),
+		list: func(ctx context.Context) (string, error) {
+			list, err := f.Admin.CoreV1().Events(namespace).List(ctx, metav1.ListOptions{Limit: 1})
+			if err != nil {
+				return "", err
+			}
+			return list.ResourceVersion, nil
+		},
+		see: func(event metav1.Object) {
+			s, c := f.sight(event.(*corev1.Event))
+			if c != nil {
 				c.tell(&c.news.Events, s)
 			}
-		}})
+		},
 	}
-	return keepWatching(ctx, f.count, watches...)
 }
 
 // sight returns no crew for an Event of the controller manager's.

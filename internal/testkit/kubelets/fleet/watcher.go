@@ -24,7 +24,6 @@ type watcher struct {
 	// in no order of versions, so that a watch which broke among them could not be resumed: only one of a single object, or of none, may do that.
 	list func(context.Context) (version string, err error)
 	see  func(metav1.Object)
-	once bool // it must see no change twice, so it ends where another would list again
 
 	stream  watch.Interface
 	version string // to resume from
@@ -59,9 +58,7 @@ func (w *watcher) follow(ctx context.Context, count func(name string)) {
 		err := w.read()
 		if apierrors.IsResourceExpired(err) {
 			count(record.Relists)
-			if w.version = ""; w.once {
-				return
-			}
+			w.version = ""
 		}
 		sound := err == nil && (w.version != from || time.Since(began) >= time.Second)
 		for open := sound && w.open(ctx) == nil; !open; open = w.open(ctx) == nil {
