@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"io"
@@ -11,8 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/client-go/rest"
 
 	"example.com/keyspace.git/internal/testkit/drill/record"
@@ -82,11 +84,7 @@ func readAtOnce(ctx context.Context, client rest.Interface, path string) error {
 
 func readInPages(ctx context.Context, client rest.Interface, path string) error {
 	for next := path; ; {
-		page, err := client.Get().RequestURI(next).DoRaw(ctx)
-		if err != nil {
-			return err
-		}
-		token, err := continueToken(page)
+		token, err := readPage(ctx, client, next)
 		if err != nil || token == "" {
 			return err
 		}
@@ -94,19 +92,64 @@ func readInPages(ctx context.Context, client rest.Interface, path string) error 
 	}
 }
 
-// continueToken reads a page of any kind as a plain List, which leaves its objects undecoded.
-func continueToken(page []byte) (string, error) {
-	var list metav1.List
-	message, isProtobuf := bytes.CutPrefix(page, []byte("k8s\x00"))
-	if !isProtobuf {
-		err := json.Unmarshal(page, &list)
-		return list.Continue, err
-	}
-	var envelope runtime.Unknown
-	err := envelope.Unmarshal(message)
+// readPage returns the token for the next page.
+func readPage(ctx context.Context, client rest.Interface, path string) (token string, err error) {
+	body, err := client.Get().RequestURI(path).SetHeader("Accept-Encoding", "gzip").Stream(ctx)
 	if err != nil {
 		return "", err
 	}
-	err = list.Unmarshal(envelope.Raw)
+	defer body.Close()
+	page, err := uncompressed(bufio.NewReader(body))
+	if err != nil {
+		return "", err
+	}
+	token, err = continueToken(bufio.NewReader(page))
+	if err != nil {
+		return "", err
+	}
+	_, err = io.Copy(io.Discard, body)
+	return token, err
+}
+
+// uncompressed looks at the first bytes, since client-go hides an answer's headers. An apiserver compresses only large answers.
+func uncompressed(body *bufio.Reader) (io.Reader, error) {
+	const gzipMagic = "\x1f\x8b"
+	magic, err := body.Peek(len(gzipMagic))
+	if string(magic) == gzipMagic {
+		return gzip.NewReader(body)
+	}
+	return body, err
+}
+
+// continueToken reads a page of any kind. In protobuf the token comes before the objects, which are left unread for the same reason as in readAtOnce.
+func continueToken(page *bufio.Reader) (string, error) {
+	const rawOfEnvelope, metadataOfList, continueOfMetadata = 2, 1, 3
+	head, _ := page.Peek(page.Size()) // a page may be shorter, and any other error comes again at the next read
+	envelope, isProtobuf := bytes.CutPrefix(head, []byte("k8s\x00"))
+	if isProtobuf {
+		return string(fieldOf(fieldOf(fieldOf(envelope, rawOfEnvelope), metadataOfList), continueOfMetadata)), nil
+	}
+	var list metav1.List
+	err := json.NewDecoder(page).Decode(&list)
 	return list.Continue, err
+}
+
+// fieldOf returns as much as there is of a field, in a protobuf message that may be cut short. That field and those before it must be strings or messages.
+func fieldOf(message []byte, wanted protowire.Number) []byte {
+	for {
+		number, kind, tagBytes := protowire.ConsumeTag(message)
+		if tagBytes < 0 || kind != protowire.BytesType {
+			return nil
+		}
+		length, lengthBytes := protowire.ConsumeVarint(message[tagBytes:])
+		if lengthBytes < 0 {
+			return nil
+		}
+		message = message[tagBytes+lengthBytes:]
+		end := min(length, uint64(len(message)))
+		if number == wanted {
+			return message[:end]
+		}
+		message = message[end:]
+	}
 }

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"compress/gzip"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -22,8 +24,14 @@ func TestAnAgentReadsEveryPage(t *testing.T) {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			token := r.URL.Query().Get("continue")
 			asked = append(asked, token)
-			page := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: "7", Continue: next[token]}, Items: make([]corev1.Pod, 1)}
-			err := scheme.Codecs.EncoderForVersion(format.Serializer, corev1.SchemeGroupVersion).Encode(page, w)
+			page := &corev1.PodList{ListMeta: metav1.ListMeta{ResourceVersion: "7", Continue: next[token]}, Items: make([]corev1.Pod, 1000)}
+			out := io.Writer(w)
+			if token != "" { // so that both sorts of page are read
+				compressor := gzip.NewWriter(w)
+				defer compressor.Close()
+				out = compressor
+			}
+			err := scheme.Codecs.EncoderForVersion(format.Serializer, corev1.SchemeGroupVersion).Encode(page, out)
 			if err != nil {
 				t.Error(err)
 			}
