@@ -49,6 +49,7 @@ func drillCommand() *cobra.Command {
 	flags.StringVar(&o.pause, "pause", "", "which of those to pause until the case ends")
 	flags.StringVar(&o.storeCPUs, "store-cpus", "", "the store's cores, as a list for taskset")
 	flags.StringVar(&o.apiserverCPUs, "apiserver-cpus", "", "the apiservers' cores")
+	flags.StringVar(&o.Plane.ControlAPIServerCPUs, "control-apiserver-cpus", "", "other cores for those of --control-apiservers")
 	flags.StringVar(&o.gatewayCPUs, "gateway-cpus", "", "the gateways' cores")
 	flags.StringVar(&o.controllerCPUs, "controller-cpus", "", "the cores of the controller manager and the scheduler")
 	flags.StringVar(&o.apiserverMemory, "apiserver-memory", "12GiB", "the memory at which an apiserver is ended, and started again")

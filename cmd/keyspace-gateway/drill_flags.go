@@ -92,7 +92,7 @@ func addServerFlags(cmd *cobra.Command, o *plane.Flags) {
 	flags := cmd.Flags()
 	flags.StringVar(&o.Direct, "direct", "", "what the gateways write straight to the store, as in events,leases")
 	flags.IntVar(&o.LeaseAPIServers, "lease-apiservers", 0, "how many of the apiservers the gateways keep for Leases")
-	flags.IntVar(&o.ControlAPIServers, "control-apiservers", 0, "how many of the apiservers no node reaches. The controller manager and the scheduler use the last")
+	flags.IntVar(&o.ControlAPIServers, "control-apiservers", 0, "how many of the apiservers no node reaches. The controller manager, the scheduler and the operator use the last")
 	flags.StringArrayVar(&o.GatewayFlags, "gateway-flag", nil, "one more flag for each gateway")
 	flags.StringArrayVar(&o.APIServerFlags, "apiserver-flag", nil, "one more flag for each apiserver")
 }

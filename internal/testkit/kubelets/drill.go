@@ -59,7 +59,7 @@ func Run(ctx context.Context, o Options, dir string) (_ *Report, err error) {
 	for _, gateway := range p.Gateways {
 		fmt.Fprintf(o.Progress, "A gateway serves its metrics at http://%s/metrics.\n", gateway.Next())
 	}
-	player, err := o.join(ctx, p.Kit, p.APIServers[len(p.APIServers)-1]) // a fault strikes the first
+	player, err := o.join(ctx, p.Kit, p.ForNodes()[len(p.ForNodes())-1]) // a fault strikes the first
 	if err != nil {
 		return nil, err
 	}

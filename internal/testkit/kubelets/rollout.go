@@ -94,9 +94,9 @@ func (o *Rollout) validateCases() error {
 
 func (o *Rollout) hasPods() bool { return o.Load.Pods.PerNode > 0 }
 
-// join registers the nodes, and starts their pods. Their administrator uses the given apiserver. The caller must close the player's nodes.
+// join registers the nodes, and starts their pods. They are observed at the given apiserver. The caller must close the player's nodes.
 func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Address) (*player, error) {
-	user, err := kit.User(operator.User, apiserver)
+	user, err := kit.User(operator.User, kit.ForOperator(apiserver))
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func (o *Operator) release(ctx context.Context, release, image string) error {
 
 func (o *Operator) awaitComplete(ctx context.Context, a app) error {
 	return insist(ctx, func() error {
-		d, err := o.Admin.AppsV1().Deployments(a.namespace).Get(ctx, a.name, metav1.GetOptions{})
+		d, err := o.user.AppsV1().Deployments(a.namespace).Get(ctx, a.name, metav1.GetOptions{})
 		if err != nil || !complete(d) {
 			return errUnfinished
 		}

@@ -45,6 +45,9 @@ func (k *Kit) gatewayCommand(program string, at Address, storeFlags ...string) [
 	}
 	if k.Direct != "" {
 		argv = slices.Concat(argv, []string{"--direct", k.Direct, "--audit-policy-file", "none", "--encryption-provider-config", "none"}, storeFlags)
+		for _, host := range k.reservedHosts() {
+			argv = append(argv, "--reserved-apiserver-hosts", host)
+		}
 	}
 	return slices.Concat(argv, k.servingFlags(), k.GatewayFlags)
 }

@@ -53,6 +53,26 @@ type Flags struct {
 // ForNodes returns the apiservers that are not kept for the control plane.
 func (s Servers) ForNodes() []Address { return s.APIServers[:len(s.APIServers)-s.ControlAPIServers] }
 
+// ForOperator returns the apiserver that an administrator's kubeconfig names: one that is kept for the control plane, or else the given one.
+func (s Servers) ForOperator(shared Address) Address {
+	if s.ControlAPIServers == 0 {
+		return shared
+	}
+	return s.APIServers[len(s.APIServers)-1]
+}
+
+// reservedHosts returns the machines that run only apiservers for the control plane. Apiservers on one machine
+// share their own Lease, so a gateway must not pass over that of a machine which also serves nodes.
+func (s Servers) reservedHosts() (hosts []string) {
+	for _, reserved := range s.APIServers[len(s.ForNodes()):] {
+		servesNodes := slices.ContainsFunc(s.ForNodes(), func(a Address) bool { return a.Host == reserved.Host })
+		if !servesNodes {
+			hosts = append(hosts, reserved.Host)
+		}
+	}
+	return hosts
+}
+
 // Check says why the flags do not fit so many servers.
 func (f Flags) Check(apiservers, gateways int) error {
 	switch {

@@ -1,6 +1,7 @@
 package plane
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -9,8 +10,12 @@ import (
 )
 
 func (p *Plane) startAPIServers(ctx context.Context, storeFlags []string) error {
-	for _, address := range p.APIServers {
-		if err := p.processes.start(APIServer, p.apiserverCommand(address, storeFlags)...); err != nil {
+	for i, address := range p.APIServers {
+		cpus := p.options.CPUs[APIServer]
+		if i >= len(p.ForNodes()) {
+			cpus = cmp.Or(p.options.ControlAPIServerCPUs, cpus)
+		}
+		if err := p.processes.startOn(cpus, APIServer, p.apiserverCommand(address, storeFlags)...); err != nil {
 			return err
 		}
 		// One at a time, or they try to create the same built-in objects.

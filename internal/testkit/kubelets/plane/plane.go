@@ -34,6 +34,7 @@ type Options struct {
 	NodesWithTokens               []string
 	Manifests                     []string        // files for `kubectl apply`
 	CPUs                          map[Role]string // lists for taskset
+	ControlAPIServerCPUs          string          // if those apiservers have other cores than the rest
 }
 
 // A Plane is a running control plane. Until Stop, it is safe for concurrent use.

@@ -107,7 +107,12 @@ type processes struct {
 }
 
 func (ps *processes) start(role Role, argv ...string) error {
-	if cpus := ps.cpus[role]; cpus != "" {
+	return ps.startOn(ps.cpus[role], role, argv...)
+}
+
+// startOn takes a list for taskset, or "" for all cores.
+func (ps *processes) startOn(cpus string, role Role, argv ...string) error {
+	if cpus != "" {
 		argv = append([]string{"taskset", "--cpu-list", cpus}, argv...)
 	}
 	name := role.numbered(len(ps.of(role)))
