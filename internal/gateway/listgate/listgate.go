@@ -2,7 +2,8 @@
 //
 // It learns what each shape of read costs from the answers. A read weighs some units by that, and a gateway has so many units under way in each pool.
 // Each resource has a pool for gets, one for narrow lists and one for the rest, so that neither wide reads nor a shard that is down hold up others. One flow, such as a service account
-// on every node, gets half of a pool at most, and the flows that wait take turns. What cannot wait is refused before it has cost an apiserver anything.
+// on every node, gets half of a pool at most, and the flows that wait take turns. Its gets also have a rate.
+// What cannot wait is refused before it has cost an apiserver anything.
 package listgate
 
 import (
@@ -34,6 +35,7 @@ type Gate struct {
 	costs costs
 	units int // of each pool
 	lanes lanes
+	paces paces
 	pools map[poolName]*pool // that have a read waiting or under way
 	turns uint64             // given so far
 	stats Stats
@@ -78,7 +80,10 @@ type waiter struct {
 
 // New returns a gate for one gateway in front of one apiserver.
 func New() *Gate {
-	return &Gate{costs: costs{}, units: unitsPerAPIServer, lanes: lanes{count: 1, units: map[int]int{}}, pools: map[poolName]*pool{}}
+	return &Gate{
+		costs: costs{}, units: unitsPerAPIServer, lanes: lanes{count: 1, units: map[int]int{}},
+		paces: paces{paidUntil: map[uint64]time.Time{}}, pools: map[poolName]*pool{},
+	}
 }
 
 // Share gives the gate its whole apiservers, and at least one. rank is the gateway's place among all, from 0.
@@ -235,12 +240,28 @@ func (g *Gate) end(read *Read, took cost, succeeded, whole bool) {
 	if succeeded {
 		g.costs.learn(read.Shape, took, whole)
 	}
+	g.stats.UnderWay--
+	var keptFor time.Duration
+	if read.pool.gets {
+		keptFor = g.paces.charge(took.at, read, g.lanes.count)
+	}
+	if keptFor <= 0 {
+		g.freeUnits(took.at, read)
+		return
+	}
+	time.AfterFunc(keptFor, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.freeUnits(time.Now(), read)
+	})
+}
+
+func (g *Gate) freeUnits(now time.Time, read *Read) {
 	p, f := g.flowOf(read)
 	p.units -= read.units
 	if !read.pool.narrow {
 		g.lanes.give(read.lane, read.units)
 	}
 	f.count(read, -read.units, 0)
-	g.stats.UnderWay--
-	g.advance(took.at, read.pool, p)
+	g.advance(now, read.pool, p)
 }
