@@ -202,7 +202,7 @@ func (p *process) status() Status {
 
 	s.Waiting, s.Healthy, s.History, s.CutOff = node.Waiting, role.healthy, node.Name(), cutOff
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
-	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
+	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.AllHistoryBytes(), c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes, s.Archived = stats.CompactRevision, c.log.Sizes().Snapshot, p.metrics.archived.Load()
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	s.Origin, s.Replaying = c.log.Standing().Origin, !c.hasReplayed(node.Applied.Index)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/state"
@@ -14,11 +15,53 @@ const (
 	ofDisk   shortage = "disk"
 )
 
-// historyLimits returns the age and size past which history should be compacted, and what sets them.
-func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64, short shortage) {
+// A compactionPlan is the compaction that is due, if any.
+type compactionPlan struct{ due atomic.Pointer[dueCompaction] }
+
+type dueCompaction struct {
+	revision int64
+	forDisk  bool // so the history can still be served from memory
+}
+
+// take returns 0 if none is due, or if it has been taken.
+func (p *compactionPlan) take() (revision int64, forDisk bool) {
+	due := p.due.Swap(nil)
+	if due == nil || due.revision == 0 {
+		return 0, false
+	}
+	return due.revision, due.forDisk
+}
+
+// planCompaction notes how far history should be compacted, in case this replica leads, and bounds what it has not saved.
+func (a *applier) planCompaction() {
+	now := a.now()
+	if now-a.checkedAt < compactEvery {
+		return
+	}
+	a.checkedAt = now
+	store := a.store.Load()
+	store.LimitUnsaved(a.self.Shard.HistoryAge, a.historyMemory(store))
+	plan := &a.compactTo
+	if a.stripe != nil {
+		plan = &a.stripe.compactTo
+	}
+	age, bytes, short := a.historyLimits(store)
+	due := dueCompaction{revision: store.CompactionDue(age, bytes)}
+	if due.revision > store.CompactionDue(a.self.Shard.HistoryAge, 0) {
+		// Other classes save lean snapshots, and have no long lists.
+		due.forDisk = short == ofDisk && a.self.Shard.Class.Policy().HistoryTakesSpare
+		a.noteCut(short, due.forDisk, store.Stats())
+	}
+	plan.due.Store(&due)
+}
+
+// historyMemory returns the bytes that history may take of memory, or 0 if it need not be limited.
+func (c *core) historyMemory(store *state.Store) (bytes int64) {
+	if store.Orders() {
+		return 0 // the keys that it may have dropped must not cost the stripes their history
+	}
 	const (
 		freedWithin = 6 // seconds, from a write to the end of its compaction's grace
-		leastAge    = 2 * time.Second
 		// A flood fills its share in a few seconds. It may take spare memory for this much, so that a watch outlasts
 		// its router's restart. Any longer would rule out lean snapshots.
 		floodHistoryAge = leanHistoryAge * 4 / 5
@@ -26,7 +69,7 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 		calmHistoryAge = 6 * time.Minute
 	)
 	stats := store.Stats()
-	age, bytes = c.self.Shard.HistoryAge, c.Share().HistoryBytes
+	bytes = c.Share().HistoryBytes
 	if spare := max(0, c.Share().BudgetBytes-stats.Used()); c.self.Shard.Class.Policy().HistoryTakesSpare {
 		bytes += spare
 	} else if latest := store.RetiredIn(floodHistoryAge); latest < calmLogBytes*int64(floodHistoryAge/time.Second) {
@@ -35,15 +78,18 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 		bytes = min(bytes+spare, max(bytes, latest))
 	}
 	ceiling := c.historyCeiling(stats)
-	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredIn(time.Second)), c.Share().HistoryBytes/8)
-	if store.Orders() {
-		bytes = 0 // the keys that it may have dropped must not cost the stripes their history
-	}
+	return max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredIn(time.Second)), c.Share().HistoryBytes/8)
+}
+
+// historyLimits returns the age and size past which history should be compacted, and what sets them.
+func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64, short shortage) {
+	const leastAge = 2 * time.Second
+	age, bytes = c.self.Shard.HistoryAge, c.historyMemory(store)
 	switch disk := c.account.disks.shard(); {
 	case !disk.tight():
 		return age, bytes, ofMemory
 	case disk.history <= store.RetiredIn(2*leastAge) || disk.exhausted() || store.Orders():
-		return max(min(age, stats.HistoryAge*3/4), leastAge), bytes, ofDisk // so that the next snapshot can do without it
+		return max(min(age, store.Stats().HistoryAge*3/4), leastAge), bytes, ofDisk // so that the next snapshot can do without it
 	case disk.history < bytes:
 		return age, disk.history, ofDisk
 	}
@@ -51,11 +97,14 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 }
 
 // noteCut counts a compaction that is due to a shortage, and logs one a minute. A flood is expected to fill its memory.
-func (a *applier) noteCut(short shortage, stats state.Stats) {
+func (a *applier) noteCut(short shortage, staysInMemory bool, stats state.Stats) {
 	a.metrics.historyCuts.WithLabelValues(string(short)).Inc()
 	if now := a.now(); now >= a.tellOfCutAt && (short == ofDisk || !a.self.Shard.Class.Policy().Floods) {
 		a.tellOfCutAt = now + time.Minute
-		a.Log.Warn("history is being compacted early, so long lists and late watchers may have to begin again",
-			"short_of", short, "history", stats.HistoryAge.Round(time.Second), "history_bytes", stats.HistoryBytes)
+		message := "history is being compacted early, so long lists and late watchers may have to begin again"
+		if staysInMemory {
+			message = "history is being compacted early on disk, so a replica that restarts cannot serve long lists and late watchers"
+		}
+		a.Log.Warn(message, "short_of", short, "history", stats.HistoryAge.Round(time.Second), "history_bytes", stats.HistoryBytes)
 	}
 }

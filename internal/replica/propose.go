@@ -5,8 +5,8 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -141,8 +141,9 @@ func (c *core) ownCommandLocked() shardapi.Command {
 	if c.store.Load().Stats().Sealed {
 		return shardapi.Command{Op: shardapi.OpLiftSeals}
 	}
-	if revision := c.compactTo.Swap(0); revision != 0 && !c.role.suspended {
-		return shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
+	revision, forDisk := c.compactTo.take()
+	if revision != 0 && !c.role.suspended {
+		return shardapi.Command{Op: shardapi.OpCompact, Body: state.CompactionBody(revision, forDisk)}
 	}
 	if command := c.sweeper.unsent.Swap(nil); command != nil {
 		return *command

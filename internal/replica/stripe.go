@@ -45,10 +45,10 @@ type stripe struct {
 	noter state.LeaseNoter // the propose loop's
 
 	unreported   chan struct{}
-	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
-	compactTo    atomic.Int64  // for the next report, or 0
-	disowned     atomic.Bool   // the ordering group refused the last report
-	learnedAt    atomic.Int64  // when it last followed an answer of the ordering group
+	reported     atomic.Uint64  // the index of the last entry that has been reported, or is being
+	compactTo    compactionPlan // for the next report
+	disowned     atomic.Bool    // the ordering group refused the last report
+	learnedAt    atomic.Int64   // when it last followed an answer of the ordering group
 	lookout      stripeLookout
 	prefixKeys   resourcePrefixKeys
 	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
@@ -222,7 +222,8 @@ func (s *stripe) reportLoop() {
 		if _, mirrors := p.Mirror(); mirrors || !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact, report.Dozes = s.compactTo.Swap(0), s.doze.on.Load()
+		report.Compact, report.CompactForDisk = s.compactTo.take()
+		report.Dozes = s.doze.on.Load()
 		report.NoResourcePrefix = s.prefixKeys.absent(s.store.Load(), &report, s.now())
 		if all := s.lookout.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged

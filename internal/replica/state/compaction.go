@@ -93,10 +93,13 @@ func (k *keys) compact(body []byte) shardapi.Code {
 	switch {
 	case !ok:
 		return shardapi.Malformed
-	case revision <= k.compacted:
-		return shardapi.Compacted
 	case revision > k.revision:
 		return shardapi.FutureRevision
+	}
+	forDisk, _ := etcdwire.Int(body, forDiskField)
+	k.noteCompaction(revision, forDisk != 0)
+	if revision <= k.compacted {
+		return shardapi.Compacted
 	}
 	k.compactTo(revision)
 	return shardapi.OK
@@ -105,23 +108,28 @@ func (k *keys) compact(body []byte) shardapi.Code {
 func (k *keys) compactByAge(body []byte) shardapi.Code {
 	code, revision := k.revisionOfAge(body)
 	if revision > max(k.compacted, 0) {
+		k.noteCompaction(revision, false)
 		k.compactTo(revision)
 	}
 	return code
 }
 
+// revisionOfAge is how a client's Compact of that age begins. The timeline has no revision for unsaved history, so that goes now.
 func (k *keys) revisionOfAge(body []byte) (code shardapi.Code, revision int64) {
 	age, err := shardapi.ParseAge(body)
 	if err != nil || age < 0 {
 		return shardapi.Malformed, 0
 	}
+	k.limitUnsaved(time.Duration(age), 0)
 	return shardapi.OK, k.timeline.writtenBy(k.clock - time.Duration(age))
 }
 
 func (k *keys) compactTo(revision int64) {
 	t := &k.timeline
 	k.compacted = revision
-	t.periods = t.periods[t.periodOf(revision):]
+	first := t.periodOf(revision)
+	k.keepCompactedPeriods(t.periods[:first])
+	t.periods = t.periods[first:]
 	t.compactions = append(t.compactions, compaction{k.clock, revision})
 }
 

@@ -102,7 +102,7 @@ func (x *execution) editsOf(v, old *mvcc.Version, wait bool) []byte {
 	if !brief.MayEdit(&kv, &prev) {
 		return nil
 	}
-	b := shared.blockOf(v.Place(), min(max(x.store.stats.Load().HistoryBytes/historyPerEdits, leastKeptEditsBytes), mostKeptEditsBytes))
+	b := shared.blockOf(v.Place(), min(max(x.store.stats.Load().AllHistoryBytes()/historyPerEdits, leastKeptEditsBytes), mostKeptEditsBytes))
 	if b == nil {
 		return nil
 	}

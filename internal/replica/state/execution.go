@@ -195,7 +195,7 @@ func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
 		case etcdwire.Range:
 			mayBeLarge = mayBeLarge || len(op.End) > 0
 			if op.Revision != 0 {
-				code = x.checkRevision(op.Revision, x.compacted)
+				code = x.checkRevision(op.Revision, x.oldestForRequest())
 			}
 		case etcdwire.Delete:
 			mayBeLarge = mayBeLarge || len(op.End) > 0 && op.PrevKV

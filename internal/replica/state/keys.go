@@ -14,8 +14,10 @@ type keys struct {
 	position
 	db       *mvcc.DB
 	timeline timeline
-	digests  digests
-	unsure   Unsure // is in no snapshot
+	// compactedTimeline has the periods that compactions have taken from timeline, while their history is in memory. It is in no snapshot.
+	compactedTimeline timeline
+	digests           digests
+	unsure            Unsure // is in no snapshot
 	// unsureCreates are of every recovery that its keys have been through, here or in a store that they came from.
 	unsureCreates shardapi.UnsureCreates
 	ofStripe      bool // its revisions come from an ordering group
@@ -32,9 +34,10 @@ type position struct {
 	// few seconds more, for lists, watches and duplicates that were under way. Both are -1 at first.
 	compacted, kept int64
 
-	// These differ between replicas: see lean.go.
+	// These differ between replicas: see lean.go and unsaved.go.
 	heldFrom  int64 // the store was restored without the history before this revision
 	pastReads uint64
+	unsaved   unsavedSpan
 }
 
 // advance takes the next revision, whose changes have been written.
@@ -47,5 +50,6 @@ func (k *keys) advance() {
 // restartAt jumps to a revision, and lets go of all history.
 func (k *keys) restartAt(revision int64) {
 	k.revision, k.compacted, k.kept = revision, revision, revision
-	k.timeline = timeline{retired: k.db.RetiredBytes}
+	k.timeline, k.compactedTimeline = timeline{retired: k.db.RetiredBytes}, timeline{}
+	k.dropUnsavedBefore(max(revision, k.unsaved.end))
 }

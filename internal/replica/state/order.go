@@ -196,6 +196,7 @@ func (o *ordering) takeReport(body []byte) shardapi.Code {
 	l.dropLogged(r.Logged)
 	o.payOwed(l)
 	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision && !o.feedsMirrors() {
+		o.noteCompaction(r.Compact, r.CompactForDisk)
 		o.compactTo(r.Compact)
 	}
 	if r.Unpermitted {
@@ -340,6 +341,7 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	d := shardapi.Directives{List: list, Epoch: l.epoch, Issued: l.issued, Compacted: -1}
 	if r.Edition.Number == s.ordering.serving {
 		d.Revision, d.Compacted, d.Owed = s.revision, s.compacted, s.ordering.owes(l)
+		d.Unsaved = s.compacted - s.oldestServed()
 	}
 	x.out = d.Append(x.out)
 	return shardapi.OK
@@ -365,7 +367,7 @@ func (x *execution) appendFrontier() shardapi.Code {
 	if o.ledgers == nil {
 		return shardapi.Malformed
 	}
-	f := shardapi.Frontier{Edition: o.serving, Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(o.ledgers)), Terms: make([]uint64, len(o.ledgers))}
+	f := shardapi.Frontier{Edition: o.serving, Revision: x.revision, Compacted: max(x.oldestServed(), 0), Kept: x.oldestInGrace(), Last: make([]int64, len(o.ledgers)), Terms: make([]uint64, len(o.ledgers))}
 	for i := range o.ledgers {
 		l := &o.ledgers[i]
 		floorLogged := l.floor.number <= l.issued-uint64(len(l.queue))

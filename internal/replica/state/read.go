@@ -77,7 +77,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	case x.damaged:
 		return shardapi.Reply{Code: shardapi.Malformed}
 	case code == shardapi.Compacted:
-		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))
+		x.out = codec.AppendInt(x.out[:0], max(x.oldestServed(), 0))
 	case code != shardapi.OK:
 		x.out = x.out[:0]
 	}
@@ -106,7 +106,7 @@ func (s *Store) beginDetachedRead(buf []byte) (x *execution, loading bool) {
 func (x *execution) endRead() {
 	x.release()
 	if x.pinned {
-		x.store.pins.remove(x.kept)
+		x.store.pins.remove(x.oldestInGrace())
 	}
 	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, shardapi.OK
 	x.askerHolds, x.damaged, x.goesOn, x.repeats = nil, false, nil, false
@@ -123,7 +123,7 @@ func (x *execution) unlocked(work func()) {
 	}
 	if !x.pinned {
 		x.pinned = true
-		s.pins.add(x.kept)
+		s.pins.add(x.oldestInGrace())
 	}
 	x.release()
 	work()
@@ -259,9 +259,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	}
 	request := &x.request.Ops[0]
 	if request.Revision > 0 {
-		oldest := x.compacted
+		oldest := x.oldestServed()
 		if op != shardapi.OpRange {
-			oldest = x.kept // a list that has begun may finish in the grace
+			oldest = x.oldestInGrace() // a list that has begun may finish in the grace
 		}
 		if code := x.checkRevision(request.Revision, oldest); code != shardapi.OK {
 			return code
@@ -306,10 +306,10 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 	if err != nil {
 		return shardapi.Malformed
 	}
-	if request.From < x.kept {
+	if request.From < x.oldestInGrace() {
 		return shardapi.Compacted
 	}
-	reply := shardapi.Changes{Through: x.revision, Compacted: max(x.compacted, 0)}
+	reply := shardapi.Changes{Through: x.revision, Compacted: max(x.oldestServed(), 0)}
 	var room [32]byte // for the reply's own fields, which are known last
 	x.out = append(x.out, room[:]...)
 	if request.From <= x.revision {
@@ -360,7 +360,7 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 
 // replaced returns the version that a change's event has as its previous one, or nil.
 func (x *execution) replaced(v *mvcc.Version) *mvcc.Version {
-	if v.Create() == v.Mod || v.Mod <= x.kept {
+	if v.Create() == v.Mod || v.Mod <= x.oldestInGrace() {
 		return nil
 	}
 	return x.reader.Replaced(v)

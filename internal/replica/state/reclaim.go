@@ -17,7 +17,7 @@ func (s *Store) reclaim(budget int, busy bool) bool {
 		budget = min(budget, leastReclaim+int(s.db.Written()-w.written)*9/16)
 	}
 	w.written = s.db.Written()
-	if !s.db.Reclaimable(s.pins.horizon(s.kept)) {
+	if !s.db.Reclaimable(s.pins.horizon(s.oldestInGrace())) {
 		return false
 	}
 	if w.reclaimOwed += budget; w.reclaimOwed >= mostReclaimOwed {
@@ -28,5 +28,5 @@ func (s *Store) reclaim(budget int, busy bool) bool {
 	defer s.history.Unlock()
 	defer s.freezeLocked()
 	budget, w.reclaimOwed = w.reclaimOwed, 0
-	return s.db.Reclaim(s.pins.horizon(s.kept), budget) // a detached read may have added a pin
+	return s.db.Reclaim(s.pins.horizon(s.oldestInGrace()), budget) // a detached read may have added a pin
 }

@@ -134,6 +134,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		if s.heldFrom = s.kept; rs.lean {
 			s.heldFrom = r.Int()
 		}
+		s.dropUnsavedBefore(s.compacted) // a client may have asked for that
 		rs.versions = mvcc.NewRestorer(s.db, s.heldFrom, s.revision)
 		return s.clock >= 0 && s.kept <= s.heldFrom && s.heldFrom <= s.revision && -1 <= s.kept && s.kept <= s.compacted && s.compacted <= s.revision &&
 			1 <= s.revision && s.revision <= maxRevision

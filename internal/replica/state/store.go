@@ -3,7 +3,7 @@
 //
 // It is deterministic. It reads no clock and does no I/O, no result depends on its goroutines, and
 // two stores that have applied the same entries give the same replies, whatever
-// snapshots were taken or restored and whatever reads ran in between.
+// snapshots were taken or restored and whatever reads ran in between. Only how far back they can read may differ: see unsaved.go.
 //
 // One goroutine calls Apply and Snapshot. Any may call the rest. A read holds a
 // shared lock for steps of about 100 µs, and pins the history that it needs
@@ -37,6 +37,7 @@ type Stats struct {
 	LiveBytes       int64         // of keys, and of values as they are stored
 	PackedAway      int64         // the bytes by which packing has lowered LiveBytes
 	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
+	UnsavedBytes    int64         // the same for those that no snapshot has, which HistoryBytes leaves out: see unsaved.go
 	MemoryBytes     int64         // what holds both, with headers, index and free space
 	HistoryAge      time.Duration // since the compaction revision was written
 	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
@@ -58,6 +59,9 @@ type Stats struct {
 	SweptAt         time.Duration     // the Clock when the last sweep began
 	Sweepable       bool              // it has held a dictionary since a sweep last finished
 }
+
+// AllHistoryBytes is what history takes of memory.
+func (s Stats) AllHistoryBytes() int64 { return s.HistoryBytes + s.UnsavedBytes }
 
 // A Store is the state of one shard. It has the locks, and hands each command to the part that runs it.
 // A part takes no lock, and reaches only the parts that New gives it. A Store holds memory that only Close frees.
@@ -136,9 +140,10 @@ func (s *Store) statsLocked() *Stats {
 	if s.stripe != nil {
 		leaseBytes, edition = StripeLeaseBytes, s.stripe.edition
 	}
+	unsavedBytes := s.unsavedBytes()
 	return &Stats{
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition, Planned: s.ordering.planned,
-		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
+		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes - unsavedBytes, UnsavedBytes: unsavedBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), LeaseChores: s.leases.chores(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),

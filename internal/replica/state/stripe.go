@@ -275,6 +275,7 @@ func (s *Store) Learn(d shardapi.Directives, answerer Answerer) error {
 		return nil
 	}
 	defer s.stripe.publishProgress()
+	s.learnUnsaved(d)
 	if err := s.stripe.follow(d.List, answerer); err != nil || s.stripe.done < d.Issued {
 		return err
 	}

@@ -15,7 +15,7 @@ func (x *execution) measureRange(body []byte) shardapi.Code {
 	}
 	op := &x.request.Ops[0]
 	if op.Revision > 0 {
-		if code := x.checkRevision(op.Revision, x.kept); code != shardapi.OK {
+		if code := x.checkRevision(op.Revision, x.oldestInGrace()); code != shardapi.OK {
 			return code
 		}
 	}
@@ -29,7 +29,7 @@ func (x *execution) lookUp(body []byte) shardapi.Code {
 	if err != nil {
 		return shardapi.Malformed
 	}
-	if code := x.checkRevision(request.Revision, x.kept); code != shardapi.OK {
+	if code := x.checkRevision(request.Revision, x.oldestInGrace()); code != shardapi.OK {
 		return code
 	}
 	for _, key := range request.Keys {

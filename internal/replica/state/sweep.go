@@ -103,7 +103,7 @@ func (w *Sweep) Finish() (done, discarded bool, err error) {
 		return false, false, ErrClosed
 	case ds.sweep != w:
 		return false, false, ErrSweepOvertaken
-	case !w.read || s.pins.horizon(s.kept) < w.versions.heldFrom:
+	case !w.read || s.pins.horizon(s.oldestInGrace()) < w.versions.heldFrom:
 		return false, false, nil
 	}
 	// One that has been added again is another object, and stays.

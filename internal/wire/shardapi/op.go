@@ -45,7 +45,7 @@ const (
 	OpPassRevision                 // a varint: if the shard is below that revision, it goes to the next epoch's first, with no history
 	OpLeaseSeal                    // only in earlier releases' logs
 	OpLeaseUnseal                  // only in earlier releases' logs
-	OpRevisionOfAge                // Age: changes nothing, and replies with the revision that OpCompactByAge would compact to, as a varint
+	OpRevisionOfAge                // Age: changes no replicated state, and replies with the revision that OpCompactByAge would compact to, as a varint
 	OpLeaseRecord                  // only in earlier releases' logs
 	OpAudited                      // only in earlier releases' logs
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still

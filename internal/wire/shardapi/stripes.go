@@ -182,6 +182,8 @@ type Report struct {
 	Dozes        bool             // its next report may take DozeFor longer than usual
 	// NoResourcePrefix says that no key is an etcdwire.IsResourcePrefix, even once the entries through Held have run.
 	NoResourcePrefix bool
+	// CompactForDisk says that the stripe's memory has room for the history before Compact.
+	CompactForDisk bool
 	// Unpermitted is set in the reports of earlier builds, which had exclusions and no permits. Only they use the next three.
 	Unpermitted bool
 	Settled     time.Duration
@@ -245,6 +247,8 @@ func (p Report) Append(b []byte) []byte {
 
 func (p Report) appendEnd(b []byte) []byte {
 	switch {
+	case p.CompactForDisk:
+		return codec.AppendBool(codec.AppendBool(p.appendLeases(b), p.NoResourcePrefix), true)
 	case p.NoResourcePrefix:
 		return codec.AppendBool(p.appendLeases(b), true)
 	case p.Dozes || p.Horizon.Before != 0:
@@ -293,6 +297,7 @@ func ParseReport(b []byte) (Report, error) {
 		p.Dozes, p.Horizon, p.Wanted = r.Bool(), ReadLeaseHorizon(&r), ReadLeaseIDs(&r)
 	}
 	p.NoResourcePrefix = r.Len() > 0 && r.Bool()
+	p.CompactForDisk = r.Len() > 0 && r.Bool()
 	return p, r.Err()
 }
 
@@ -446,12 +451,18 @@ type Directives struct {
 	Issued              uint64
 	Revision, Compacted int64
 	Owed                bool // leases or the floor have changed, and the stripe is to hear of that when it next reports
+	// Unsaved is how many revisions before Compacted were compacted only for want of disk, and may still be read.
+	Unsaved int64
 }
 
 // Append appends the answer's encoding to b. It may leave out the end of List.
 func (d Directives) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(AppendDirectives(b, d.List), d.Epoch), d.Issued)
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
+	b = codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
+	if d.Unsaved == 0 {
+		return b
+	}
+	return codec.AppendInt(b, d.Unsaved)
 }
 
 // ParseDirectives decodes what Directives.Append wrote.
@@ -462,6 +473,9 @@ func ParseDirectives(b []byte) (Directives, error) {
 		return Directives{}, codec.ErrMalformed
 	}
 	d := Directives{List: list, Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
+	if r.Len() > 0 {
+		d.Unsaved = r.Int()
+	}
 	return d, r.Err()
 }
 
