@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
@@ -18,6 +19,9 @@ import (
 
 // A client that lists in large pages asks for each only when it has received and decoded the last. The router reads it meanwhile.
 //
+// kube-apiserver has two routers, and calls them in turn. Each then gets every other page, and finds where its next one
+// begins by reading the keys of the page between.
+//
 // Invariant: the client gets what a read begun by its call would give. The keys at a revision never change, so only those are
 // read early. The call still makes a read of the same range, for its count alone, which gives the header and any error.
 
@@ -25,6 +29,9 @@ const (
 	// A client may spread its calls over routers, so pages are read early only after so many in a row came as foreseen.
 	leastForeseen = 2
 	foreseenFor   = 10 * time.Second
+
+	// The keys of a page are worth reading for that if it has so many bytes.
+	leastAlternatedBytes = 8 << 20
 
 	maxForeseen, maxForeseenRequestBytes = 1024, 4 << 10
 )
@@ -37,7 +44,8 @@ type nextPages struct {
 }
 
 type nextPage struct {
-	foreseen int // its list's calls in a row, this one included
+	stride   int // 1 if it follows this router's last page, or 2 if another router has one between
+	foreseen int // its list's calls in a row with that stride, this one included
 	expiry   *time.Timer
 	early    *earlyPage // may be nil
 }
@@ -65,10 +73,42 @@ func (q *query) collectPage(ctx context.Context, room *room) (c collected, err e
 	if err == nil && !taken {
 		c, err = q.collect(ctx, room, maxResponseBytes)
 	}
-	if err == nil && c.more && rpc.Size(c.kvs) >= shardapi.PageBytes && room.pass.TryGrow(0) {
-		q.shard.nextPages.foresee(q.after(c), next.foreseen, rpc.Size(c.kvs))
+	size := rpc.Size(c.kvs)
+	if err != nil || !c.more || size < shardapi.PageBytes || !room.pass.TryGrow(0) {
+		return c, err
 	}
-	return c, err
+	following := q.after(c)
+	q.shard.nextPages.foresee(following, next.followedBy(1), size)
+	if next.stride != 1 && size >= leastAlternatedBytes && c.count/2 > q.op.Limit {
+		go following.foreseePageAfter(next.followedBy(2), size)
+	}
+	return c, nil
+}
+
+// followedBy returns what is foreseen of a later call, when this one has come.
+func (p nextPage) followedBy(stride int) *nextPage {
+	if p.stride != stride {
+		return &nextPage{stride: stride, foreseen: 1}
+	}
+	return &nextPage{stride: stride, foreseen: p.foreseen + 1}
+}
+
+// foreseePageAfter is for a query that will probably go to another router.
+func (q *query) foreseePageAfter(p *nextPage, lastBytes int) {
+	ctx, cancel := context.WithTimeout(context.Background(), foreseenFor)
+	defer cancel()
+	keys, room := *q, ownRoom(q.ticket)
+	defer room.leave()
+	keys.op.KeysOnly = true
+	c, err := keys.collect(ctx, &room, lastBytes/4)
+	if err == nil && c.more {
+		q.shard.nextPages.foresee(q.after(c), p, lastBytes)
+	}
+}
+
+// ownRoom is for a read that no call waits for, and whose size is bounded otherwise.
+func ownRoom(ticket admission.Ticket) room {
+	return room{pass: readroom.NewPool(math.MaxInt32).Empty(ticket)}
 }
 
 func (q *query) takeEarly(ctx context.Context, e *earlyPage, room *room) (_ collected, ok bool, _ error) {
@@ -105,15 +145,14 @@ func (q *query) after(c collected) *query {
 }
 
 // foresee notes a call that should come, and begins its read if that is likely to be wanted and to fit.
-func (n *nextPages) foresee(q *query, foreseen, lastBytes int) {
+func (n *nextPages) foresee(q *query, p *nextPage, lastBytes int) {
 	request := string(etcdwire.EncodeRange(q.op))
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if len(n.byRequest) == maxForeseen || len(request) > maxForeseenRequestBytes || n.byRequest[request] != nil {
 		return
 	}
-	p := &nextPage{foreseen: foreseen + 1}
-	if most := lastBytes + lastBytes/4 + stripesAheadBytes; foreseen >= leastForeseen && most <= n.spareBytes {
+	if most := lastBytes + lastBytes/4 + stripesAheadBytes; p.foreseen > leastForeseen && most <= n.spareBytes {
 		n.spareBytes, p.early = n.spareBytes-most, q.readEarly(most)
 	}
 	n.byRequest[request], p.expiry = p, time.AfterFunc(foreseenFor, func() {
@@ -125,7 +164,7 @@ func (n *nextPages) foresee(q *query, foreseen, lastBytes int) {
 
 func (q *query) readEarly(mostBytes int) *earlyPage {
 	ctx, cancel := context.WithCancel(context.Background())
-	e := &earlyPage{mostBytes: mostBytes, cancel: cancel, done: make(chan struct{}), room: room{pass: readroom.NewPool(math.MaxInt32).Empty(q.ticket)}}
+	e := &earlyPage{mostBytes: mostBytes, cancel: cancel, done: make(chan struct{}), room: ownRoom(q.ticket)}
 	go func() {
 		defer close(e.done)
 		e.collected, e.err = q.collect(ctx, &e.room, mostBytes)

@@ -12,7 +12,8 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const pagedKeys, pagedValueBytes = 300, 10_000
+// A page is over a megabyte from each stripe, so only one that was read early takes a single round trip.
+const pagedKeys, pagedValueBytes = 400, 10_000
 
 func newPagedList(t *testing.T, spareBytes int) *stripedList {
 	l := newStripedList(t, 8*pagedKeys-7, func() int { return pagedValueBytes })
@@ -53,6 +54,27 @@ func TestAListsNextPageIsReadWhileItsClientIsBusy(t *testing.T) {
 			}
 		})
 	}
+}
+
+// kube-apiserver calls its two routers in turn, until another of its calls comes between two pages.
+func TestARouterThatGetsEveryOtherPageReadsThoseEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newStripedList(t, 20*pagedKeys-7, func() int { return leastAlternatedBytes/pagedKeys + 1 })
+		l.deal(3)
+		l.shard.nextPages = nextPages{byRequest: map[string]*nextPage{}, spareBytes: listBytes}
+		numbers, early := []int{0, 2, 4, 6, 8, 11, 13, 15, 17, 19}, []int{6, 8, 17, 19}
+		for _, number := range numbers {
+			trips, err := l.page(number)
+			if err != nil || (trips == 1) != slices.Contains(early, number) {
+				t.Errorf("page %d took %d round trips: %v", number, trips, err)
+			}
+		}
+		time.Sleep(2 * foreseenFor)
+		const wastedPages = 1
+		if sent := int(l.sent.Load()); sent > (len(numbers)+wastedPages)*leastAlternatedBytes*3/2 {
+			t.Errorf("the stripes sent %d bytes", sent)
+		}
+	})
 }
 
 func TestAnEarlyPageIsNotServedOnceItsRevisionIsCompacted(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 	"example.com/keyspace.git/internal/wire/threads"
@@ -40,7 +41,7 @@ func (q *query) scan(room *room) scan {
 	}
 	c := cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small(), pinned: q.pinned}
 	if c.bulk && stripes.Count(q.shard.client) > 0 {
-		return &stripedScan{whole: c}
+		return &stripedScan{whole: c, room: room}
 	}
 	return &c
 }
@@ -60,6 +61,8 @@ type page struct {
 	revision int64
 	buffer   *link.Buffer
 	err      error
+
+	dictionaries packing.Set // of its values that are still packed
 }
 
 func (s *shard) readPage(ctx context.Context, t admission.Ticket, read shardclient.Read) page {
@@ -81,13 +84,26 @@ type cursor struct {
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
 	begun  bool
 	sum    totals
-	items  int64 // in the last page
-	stripe shardclient.Stripe
+	items  int64              // in the last page
+	stripe shardclient.Stripe // unless it is zero, values stay packed
+
+	dictionaries packing.Set // of the last page
 
 	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
 	cuts []shardapi.Cut
 	// ahead[i] brings the page that starts at cuts[i-1], and ahead[0] the one that starts at op.Key.
 	ahead []chan page
+}
+
+// read may be called on any goroutine.
+func (c *cursor) read(ctx context.Context, read shardclient.Read) page {
+	var dictionaries packing.Set
+	if read.Stripe.Of != 0 {
+		read.PackedWith = &dictionaries
+	}
+	p := c.shard.readPage(ctx, c.ticket, read)
+	p.dictionaries = dictionaries
+	return p
 }
 
 func (c *cursor) totals() totals  { return c.sum }
@@ -135,10 +151,15 @@ func (c *cursor) readAhead(ctx context.Context, pass *readroom.Pass) bool {
 
 func (c *cursor) readPagesAhead(ctx context.Context, pass *readroom.Pass, pages, bytesEach int) {
 	for !c.sum.done && len(c.ahead) < min(pages, 1+len(c.cuts)) && pass.TryGrow(bytesEach) {
-		read, arrived := c.request(len(c.ahead)), make(chan page, 1)
-		c.ahead = append(c.ahead, arrived)
-		go func() { arrived <- c.shard.readPage(ctx, c.ticket, read) }()
+		c.beginRead(ctx)
 	}
+}
+
+// beginRead asks for one more page ahead.
+func (c *cursor) beginRead(ctx context.Context) {
+	read, arrived := c.request(len(c.ahead)), make(chan page, 1)
+	c.ahead = append(c.ahead, arrived)
+	go func() { arrived <- c.read(ctx, read) }()
 }
 
 func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
@@ -146,7 +167,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 	if len(c.ahead) > 0 {
 		p, c.ahead = <-c.ahead[0], c.ahead[1:]
 	} else {
-		p = c.shard.readPage(ctx, c.ticket, c.request(0))
+		p = c.read(ctx, c.request(0))
 	}
 	if p.err != nil {
 		return nil, nil, p.err
@@ -157,7 +178,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 			c.op.Revision = p.revision
 		}
 	}
-	c.begun, c.pinned, c.items = true, true, p.Items
+	c.begun, c.pinned, c.items, c.dictionaries = true, true, p.Items, p.dictionaries
 	c.sum.more, c.sum.done = p.More, len(p.Next) == 0
 	movePast(&c.op, shardapi.Cut{Items: p.Items, Next: bytes.Clone(p.Next)})
 	if len(c.cuts) > 0 && c.cuts[0].Items == p.Items && bytes.Equal(c.cuts[0].Next, p.Next) {

@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
+	"example.com/keyspace.git/internal/wire/threads"
 )
 
 // stripesAheadBytes is how much a list asks of all stripes at once. It holds as much again that it has yet to merge, at most.
@@ -20,8 +21,12 @@ const stripesAheadBytes = 12 << 20
 //
 // A page of the whole shard takes a round trip to every stripe, and says only then where the next begins. So after
 // the first, if there is room to spare, each stripe gets a cursor that reads ahead, and pages are merged from those.
+// A scan at a given revision, as a list's later pages are, begins with those cursors.
+//
+// Their values stay packed until they are merged. So each is written once, and those that the list does not take cost little.
 type stripedScan struct {
 	whole     cursor
+	room      *room
 	stripes   int
 	itemBytes int           // the mean of the last page
 	heads     []*stripeHead // those that have a key-value, in order
@@ -62,6 +67,32 @@ func (s *stripedScan) readAhead(ctx context.Context, pass *readroom.Pass) bool {
 	return pass.TryGrow(shardapi.PageBytes)
 }
 
+// splitAtOnce gives the stripes their cursors before the first page, if the revision is given and can be read.
+func (s *stripedScan) splitAtOnce(ctx context.Context) error {
+	whole, client := &s.whole, s.whole.shard.client
+	s.stripes, s.itemBytes = stripes.Count(client), stripes.ItemBytes(client)
+	laterPage := whole.op.Revision > 0 && whole.op.InKeyOrder() && (whole.pinned || !whole.op.Serializable) && stripes.SpansKeys(whole.op)
+	if !laterPage || s.stripes == 0 || whole.shard.ration != nil || !s.room.pass.TryGrow(s.stripes*s.readBytes()) {
+		return nil
+	}
+	if !whole.pinned {
+		now, readable := stripes.CheckRevision(ctx, client, whole.op.Revision)
+		if now.Code == shardapi.Restriped {
+			return nil
+		}
+		if !readable {
+			return errorOf(now)
+		}
+		whole.sum.revision = now.Revision
+	}
+	s.split()
+	for _, h := range s.spent {
+		h.pinned = true
+		h.beginRead(ctx)
+	}
+	return nil
+}
+
 func (s *stripedScan) split() {
 	for number := range s.stripes {
 		h := &stripeHead{head: head{cursor: s.whole}, wanted: math.MaxInt64}
@@ -86,6 +117,11 @@ func (s *stripedScan) limitFor(h *stripeHead) int64 {
 }
 
 func (s *stripedScan) next(ctx context.Context) ([]byte, *link.Buffer, error) {
+	if !s.whole.begun {
+		if err := s.splitAtOnce(ctx); err != nil {
+			return nil, nil, err
+		}
+	}
 	if len(s.heads)+len(s.spent) > 0 {
 		kvs, buffer, err := s.merge(ctx)
 		if outcomeOf(err).code != shardapi.Restriped {
@@ -109,11 +145,15 @@ func (s *stripedScan) merge(ctx context.Context) ([]byte, *link.Buffer, error) {
 				return nil, nil, err
 			}
 		}
-		if s.spent = s.spent[:0]; len(s.heads) == 0 || len(kvs) > 0 && len(kvs)+s.heads[0].kv.FieldSize() > shardapi.PageBytes {
+		if s.spent = s.spent[:0]; len(s.heads) == 0 || len(kvs) > 0 && len(kvs)+s.heads[0].kv.PlainFieldSize() > shardapi.PageBytes {
 			break
 		}
 		h := s.heads[0]
-		kvs, s.heads = h.kv.Append(kvs, 2), slices.Delete(s.heads, 0, 1)
+		s.heads = slices.Delete(s.heads, 0, 1)
+		var err error
+		if kvs, err = h.kv.AppendPlain(kvs, 2, h.dictionaries); err != nil {
+			return nil, nil, outcome{code: shardapi.Malformed}
+		}
 		taken = shardapi.Cut{Items: taken.Items + 1, Next: append(append(taken.Next[:0], h.kv.Key...), 0)}
 		if len(h.rest) > 0 || !h.sum.done {
 			s.spent = append(s.spent, h)
@@ -128,6 +168,8 @@ func (s *stripedScan) merge(ctx context.Context) ([]byte, *link.Buffer, error) {
 		s.heads, s.spent = nil, nil
 	}
 	movePast(&s.whole.op, taken)
+	s.whole.begun, s.whole.pinned = true, true
+	threads.WidenFor(len(kvs))
 	return kvs, buffer, nil
 }
 
@@ -152,8 +194,15 @@ func (s *stripedScan) advance(ctx context.Context, h *stripeHead) (err error) {
 // turnPage leaves a cursor done only if its stripe has no more keys.
 func (s *stripedScan) turnPage(ctx context.Context, h *stripeHead) (err error) {
 	h.buffer.Recycle()
-	if h.rest, h.buffer, err = h.next(ctx); err != nil || h.items == 0 {
+	counted := h.begun
+	if h.rest, h.buffer, err = h.next(ctx); err != nil {
 		return err
+	}
+	if !counted {
+		s.whole.sum.count += h.sum.count
+	}
+	if h.items == 0 {
+		return nil
 	}
 	h.size, h.wanted, s.itemBytes = len(h.rest), h.wanted-h.items, len(h.rest)/int(h.items)
 	if !h.sum.more {

@@ -25,13 +25,14 @@ const listTrip = time.Millisecond
 // A listedStripe answers ranges that have no end, after a round trip.
 type listedStripe struct {
 	stripes.Shard
+	view      shardclient.View
 	kvs       []etcdwire.KeyValue
 	sent      *atomic.Int64
 	compacted *atomic.Bool
 }
 
-func (*listedStripe) View() shardclient.View { return shardclient.View{} }
-func (*listedStripe) Close()                 {}
+func (s *listedStripe) View() shardclient.View { return s.view }
+func (*listedStripe) Close()                   {}
 
 func (s *listedStripe) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	reply, _ := s.Borrow(ctx, q)
@@ -51,6 +52,9 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 	for _, kv := range s.kvs[first:] {
 		if op.CountOnly {
 			break
+		}
+		if op.KeysOnly {
+			kv.Value = nil
 		}
 		if page.More = page.Items == op.Limit; page.More {
 			break
@@ -80,6 +84,7 @@ type stripedList struct {
 	*testing.T
 	kvs       []etcdwire.KeyValue
 	shard     *shard
+	term      uint64 // of the stripes. The frontier speaks for them only if it is 0
 	sent      atomic.Int64
 	compacted atomic.Bool
 }
@@ -99,7 +104,7 @@ func (l *stripedList) deal(count int) {
 	synctest.Wait()
 	groups := make([]stripes.Shard, count)
 	for number := range groups {
-		groups[number] = &listedStripe{sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
+		groups[number] = &listedStripe{view: shardclient.View{Leader: 1, Term: l.term}, sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
 	l.shard.client = stripes.New(&listedOrder{count: count}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)
@@ -109,7 +114,8 @@ func (l *stripedList) deal(count int) {
 func (l *stripedList) list(limit, roomBytes int, between func()) (bytesListed int, trips int) {
 	defer time.Sleep(time.Second)
 	q := &query{claim: claim{shard: l.shard}, op: etcdwire.Op{Key: []byte("key"), End: []byte{0}, Revision: 2, Limit: int64(limit)}}
-	scan, pass, began := q.scan(nil), readroom.NewPool(roomBytes).Empty(q.ticket), time.Now()
+	pass := readroom.NewPool(roomBytes).Empty(q.ticket)
+	scan, began := q.scan(&room{pass: pass}), time.Now()
 	wanted := l.kvs
 	if limit > 0 {
 		wanted = wanted[:min(limit, len(wanted))]
@@ -134,10 +140,11 @@ func (l *stripedList) list(limit, roomBytes int, between func()) (bytesListed in
 }
 
 func TestAListOfStripesIsWholeWhateverItsRoomAndTheirNumber(t *testing.T) {
-	for seed := range uint64(16) {
+	for seed := range uint64(32) {
 		synctest.Test(t, func(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 0))
 			l := newStripedList(t, 150, func() int { return r.IntN(3 << r.IntN(20)) })
+			l.term = seed / 16
 			l.deal(1 + r.IntN(1<<r.IntN(8)))
 			l.list([]int{0, 149, 150, 151, 2 + r.IntN(150)}[min(seed%8, 4)], 1<<(22+r.IntN(8)), func() {
 				if r.IntN(10) == 0 {
@@ -146,6 +153,16 @@ func TestAListOfStripesIsWholeWhateverItsRoomAndTheirNumber(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASmallLaterPageAsksEachStripeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newStripedList(t, 2000, func() int { return 10_000 })
+		l.deal(10)
+		if _, trips := l.list(500, listBytes, func() {}); trips != 1 {
+			t.Errorf("it took %d round trips", trips)
+		}
+	})
 }
 
 func TestAListOfStripesReadsAheadAndLittleTwice(t *testing.T) {

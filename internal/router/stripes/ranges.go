@@ -58,18 +58,47 @@ func (c *Client) readPast(ctx context.Context, q shardclient.Read, op etcdwire.O
 	if !q.Linearizable || q.Op == shardapi.OpMoveRange {
 		return c.readAt(ctx, q, op)
 	}
-	s := c.NextRound().settle(ctx)
-	if s.code != shardapi.OK {
-		return shardapi.Reply{Code: s.code}
+	now, readable := c.checkRevision(ctx, op.Revision)
+	if now.Code != shardapi.OK {
+		return now
 	}
-	if op.Revision > s.Revision || op.Revision < s.Compacted || !c.speaksForAll(&s.Frontier) {
+	if !readable {
 		return c.readAt(ctx, q, op)
 	}
 	reply := c.readAt(ctx, shardclient.Read{Op: q.Op, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
 	if reply.Code == shardapi.OK {
-		reply.Revision = s.Revision
+		reply.Revision = now.Revision
 	}
 	return reply
+}
+
+// checkRevision makes a linearizable read of the shard's revision. readable says
+// that any replica which has reached the given one may answer in place of a linearizable read at it.
+func (c *Client) checkRevision(ctx context.Context, revision int64) (now shardapi.Reply, readable bool) {
+	s := c.NextRound().settle(ctx)
+	if s.code != shardapi.OK {
+		return shardapi.Reply{Code: s.code}, false
+	}
+	return shardapi.Reply{Revision: s.Revision}, s.Compacted <= revision && revision <= s.Revision && c.speaksForAll(&s.Frontier)
+}
+
+// CheckRevision is for a caller that will read each stripe at a revision by itself. Unless readable, it must read the whole shard instead.
+func CheckRevision(ctx context.Context, s Shard, revision int64) (now shardapi.Reply, readable bool) {
+	if c, ok := Serving(s).(*Client); ok {
+		return c.checkRevision(ctx, revision)
+	}
+	return shardapi.Reply{}, false
+}
+
+// SpansKeys reports whether a range may have several keys, and so needs every stripe.
+func SpansKeys(op etcdwire.Op) bool { return len(op.End) > 0 && !isOneKey(op.Key, op.End) }
+
+// ItemBytes returns about the size of the key-values that have lately been listed from a shard's stripes.
+func ItemBytes(s Shard) int {
+	if c, ok := Serving(s).(*Client); ok {
+		return int(c.itemBytes.Load())
+	}
+	return 1
 }
 
 func (c *Client) speaksForAll(f *shardapi.Frontier) bool {

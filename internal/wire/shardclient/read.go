@@ -24,7 +24,7 @@ type Read struct {
 	MinRevision  int64
 	// ByKey lets a linearizable read settle only the timed-out writes of the keys that it names.
 	ByKey bool
-	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
+	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to the least busy replica.
 	Bulk bool
 	// A bulk read ForFeed stands in for a feed. It is paced as one, or it would never gain on the writes.
 	ForFeed bool
@@ -100,7 +100,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		routes := c.routes.Load()
 		target := routes.primary(q)
 		if offload && len(routes.listers) > 0 {
-			target = routes.listers[c.turn.Add(1)%uint64(len(routes.listers))]
+			target = routes.pickLister(c.turn.Add(1))
 		}
 		if changes {
 			target = c.pickFeeder(routes, q)

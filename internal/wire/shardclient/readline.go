@@ -39,6 +39,14 @@ func (ls *readLines) pick(full int32) *readLine {
 	return least
 }
 
+// load returns how many reads are under way.
+func (ls *readLines) load() (reads int32) {
+	for i := range ls {
+		reads += ls[i].load.Load()
+	}
+	return reads
+}
+
 func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 	switch {
 	case q.ForFeed:
@@ -72,7 +80,7 @@ type waiter struct {
 	answer       chan<- result
 	partial      func(shardapi.Reply, func())
 	op           shardapi.Op
-	dictionaries packing.Set // with which its replies may be packed
+	dictionaries packing.Set // with which its replies are to be unpacked
 	refers       bool        // they may have references
 	fed          *held.Fed
 	bulk         bool
@@ -119,6 +127,9 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	dictionaries := c.dictionariesFor(q)
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, ByKey: q.ByKey, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	request.Dictionaries = dictionaries.ids
+	if q.PackedWith != nil {
+		dictionaries.set = nil // the caller unpacks
+	}
 	l.waiting[l.lastID] = waiter{answer: answer, partial: q.Partial, op: q.Op, dictionaries: dictionaries.set, fed: q.Fed, bulk: q.Bulk, client: c}
 	if l.takesReadsLocked() {
 		l.sendLocked(c, request)

@@ -3,6 +3,7 @@ package shardclient
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -68,7 +69,7 @@ type routes struct {
 	news          shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers     []*replica      // healthy and readable
 	followedUntil time.Duration   // for View.Followed
-	listers       []*replica      // take bulk reads in turn
+	listers       []*replica      // take bulk reads
 	fallback      *replica        // the most advanced readable replica, healthy or not
 	replaced      chan struct{}   // closed when requests should go elsewhere
 
@@ -177,19 +178,36 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	}
 }
 
-// chooseListers returns the followers, but for one on the machine that leads a critical shard. Each connection that carries a
-// list keeps a least rate, so many of them fill that link however they are paced. A leader with no flood takes its share.
+// chooseListers returns the followers, and then a leader whose link has room and no flood. It leaves out a replica on the machine that
+// leads a critical shard. Each connection that carries a list keeps a least rate, so many of them fill that link however they are paced.
 func (r *routes) chooseListers(floods bool) []*replica {
 	critical := func(o *replica) bool { return o.contact.beacon.LinkCritical }
-	if !slices.ContainsFunc(r.followers, critical) {
-		return r.followers
-	}
 	others := slices.DeleteFunc(slices.Clone(r.followers), critical)
-	if r.leader != nil && !critical(r.leader) && !floods && !r.leader.contact.beacon.LinkTaken {
+	if len(r.followers) > 0 && r.leader != nil && !critical(r.leader) && !floods && !r.leader.contact.beacon.LinkTaken {
 		others = append(others, r.leader)
 	}
 	if len(others) == 0 {
 		return r.followers
 	}
 	return others
+}
+
+// pickLister returns the one with the fewest bulk reads under way, so that a slow link gets fewer.
+// Followers that are level take turns, and the leader gets a read only if they are all busier.
+func (r *routes) pickLister(turn uint64) (best *replica) {
+	leastLoad := int32(math.MaxInt32)
+	followers := r.listers
+	if last := len(followers) - 1; followers[last] == r.leader {
+		followers = followers[:last]
+	}
+	for i := range uint64(len(followers)) {
+		follower := followers[(turn+i)%uint64(len(followers))]
+		if load := follower.bulk.load(); load < leastLoad {
+			best, leastLoad = follower, load
+		}
+	}
+	if len(followers) < len(r.listers) && r.leader.bulk.load() < leastLoad {
+		return r.leader
+	}
+	return best
 }

@@ -89,7 +89,9 @@ func TestListsKeepOffTheLinkOfACriticalLeader(t *testing.T) {
 		floods  bool
 		want    []uint64
 	}{
-		"no such link":         {[3]shardapi.Beacon{free, free, free}, false, []uint64{1, 2}},
+		"no such link":         {[3]shardapi.Beacon{free, free, free}, false, []uint64{1, 2, 0}},
+		"the leader has it":    {[3]shardapi.Beacon{critical, free, free}, false, []uint64{1, 2}},
+		"only a flood":         {[3]shardapi.Beacon{free, free, free}, true, []uint64{1, 2}},
 		"a follower has it":    {[3]shardapi.Beacon{free, critical, free}, false, []uint64{2, 0}},
 		"the shard floods":     {[3]shardapi.Beacon{free, critical, free}, true, []uint64{2}},
 		"the leader is busy":   {[3]shardapi.Beacon{taken, critical, free}, false, []uint64{2}},
@@ -106,5 +108,20 @@ func TestListsKeepOffTheLinkOfACriticalLeader(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: lists go to %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestAPageGoesToTheLeastBusyListerAndLastToTheLeader(t *testing.T) {
+	leader := &replica{id: 0}
+	r := &routes{leader: leader, listers: []*replica{{id: 1}, {id: 2}, leader}}
+	r.listers[0].bulk[0].load.Add(2) // its link is slow
+	var got []uint64
+	for turn := range uint64(7) {
+		picked := r.pickLister(turn)
+		picked.bulk.pick(1).load.Add(1)
+		got = append(got, picked.id)
+	}
+	if want := []uint64{2, 0, 2, 0, 1, 2, 0}; !slices.Equal(got, want) {
+		t.Errorf("pages go to %v, want %v", got, want)
 	}
 }
