@@ -31,66 +31,80 @@ func (s *shard) readsFrom(revision int64) (shardapi.Code, string) {
 	return code, string(text)
 }
 
-// One store compacts for want of disk. Another compacts alike but for no such reason, and a third never does.
+// unsavedModel has a store that compacts for want of disk, another that compacts alike for no such reason, and a third that never does.
+type unsavedModel struct {
+	tight, plain, whole *shard
+	random              *rand.Rand
+	floor               int64 // from which tight must serve reads
+	writtenAt           map[int64]time.Duration
+}
+
+func (m *unsavedModel) write(c shardapi.Command) {
+	revision := m.whole.apply(c)[0].Revision
+	m.tight.apply(c)
+	m.plain.apply(c)
+	if _, earlier := m.writtenAt[revision]; !earlier {
+		m.writtenAt[revision] = m.tight.now
+	}
+}
+
+func (m *unsavedModel) step() {
+	stats, key := m.tight.Stats(), fmt.Sprint("k", m.random.IntN(6))
+	compact := func(s *shard, revision int64, forDisk bool) {
+		s.apply(shardapi.Command{Op: shardapi.OpCompact, Body: CompactionBody(revision, forDisk)})
+	}
+	switch n := m.random.IntN(100); {
+	case n < 60:
+		m.write(putCommand(key, fmt.Append(nil, stats.Revision), 0))
+	case n < 75:
+		m.write(shardapi.Command{Op: shardapi.OpDeleteRange, Body: encode(&pb.DeleteRangeRequest{Key: []byte(key)})})
+	case n < 92:
+		revision := max(1, stats.Revision-m.random.Int64N(4))
+		compact(m.tight, revision, true)
+		compact(m.plain, revision, false)
+	case n < 95:
+		revision := 1 + m.random.Int64N(stats.Revision)
+		compact(m.tight, revision, false)
+		compact(m.plain, revision, false)
+		m.floor = max(m.floor, revision)
+	case n < 97:
+		m.tight.restore(m.tight.disk())
+		m.floor = max(m.floor, stats.CompactRevision)
+	default:
+		const maxAge = 20 * time.Second
+		m.tight.LimitUnsaved(maxAge, 0)
+		for m.floor < stats.CompactRevision && m.tight.now-m.writtenAt[m.floor+1] >= maxAge {
+			m.floor++
+		}
+	}
+	pause := time.Duration(100+m.random.IntN(2000)) * time.Millisecond
+	for _, s := range []*shard{m.tight, m.plain, m.whole} {
+		s.pass(pause)
+	}
+}
+
 func TestUnsavedHistoryIsServedButIsNoPartOfTheState(t *testing.T) {
 	for seed := range uint64(20) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		tight, plain, whole := newShard(t), newShard(t), newShard(t)
-		floor, writtenAt, servedUnsaved := int64(1), map[int64]time.Duration{}, 0
+		m := &unsavedModel{newShard(t), newShard(t), newShard(t), rand.New(rand.NewPCG(seed, 0)), 1, map[int64]time.Duration{}}
+		stepsWithUnsaved := 0
 		for step := range 200 {
-			stats, key := tight.Stats(), fmt.Sprint("k", random.IntN(6))
-			revision := 1 + random.Int64N(stats.Revision)
-			var commands [3]shardapi.Command // for the three stores
-			switch n := random.IntN(100); {
-			case n < 60:
-				put := putCommand(key, fmt.Append(nil, step), 0)
-				commands = [3]shardapi.Command{put, put, put}
-			case n < 75:
-				remove := shardapi.Command{Op: shardapi.OpDeleteRange, Body: encode(&pb.DeleteRangeRequest{Key: []byte(key)})}
-				commands = [3]shardapi.Command{remove, remove, remove}
-			case n < 92:
-				revision = max(1, stats.Revision-random.Int64N(4))
-				commands[0] = shardapi.Command{Op: shardapi.OpCompact, Body: CompactionBody(revision, true)}
-				commands[1] = shardapi.Command{Op: shardapi.OpCompact, Body: CompactionBody(revision, false)}
-			case n < 95:
-				commands[0] = shardapi.Command{Op: shardapi.OpCompact, Body: encode(&pb.CompactionRequest{Revision: revision})}
-				commands[1], floor = commands[0], max(floor, revision)
-			case n < 97:
-				tight.restore(tight.disk())
-				floor = max(floor, stats.CompactRevision)
-			default:
-				const maxAge = 20 * time.Second
-				tight.LimitUnsaved(maxAge, 0)
-				for floor < stats.CompactRevision && tight.now-writtenAt[floor+1] >= maxAge {
-					floor++
-				}
-			}
-			pause := time.Duration(100+random.IntN(2000)) * time.Millisecond
-			for i, s := range []*shard{tight, plain, whole} {
-				if commands[i].Op != 0 {
-					s.apply(commands[i])
-				}
-				if i == 0 && s.Stats().Revision > stats.Revision {
-					writtenAt[stats.Revision+1] = s.now
-				}
-				s.pass(pause)
-			}
-
-			if !bytes.Equal(tight.disk(), plain.disk()) {
+			m.step()
+			if !bytes.Equal(m.tight.disk(), m.plain.disk()) {
 				t.Fatalf("seed %d, step %d: the snapshots differ", seed, step)
 			}
-			for _, revision := range []int64{max(floor-1, 1), floor, revision} {
-				code, got := tight.readsFrom(revision)
-				_, want := whole.readsFrom(revision)
-				if revision < floor && code != shardapi.Compacted || revision >= floor && got != want {
-					t.Fatalf("seed %d, step %d: with a floor of %d, revision %d gives code %d and %q, not %q", seed, step, floor, revision, code, got, want)
-				}
-				if revision >= floor && revision < tight.Stats().CompactRevision {
-					servedUnsaved++
+			stats := m.tight.Stats()
+			for _, revision := range []int64{max(m.floor-1, 1), m.floor, 1 + m.random.Int64N(stats.Revision)} {
+				code, got := m.tight.readsFrom(revision)
+				_, want := m.whole.readsFrom(revision)
+				if revision < m.floor && code != shardapi.Compacted || revision >= m.floor && got != want {
+					t.Fatalf("seed %d, step %d: with a floor of %d, revision %d gives code %d and %q, not %q", seed, step, m.floor, revision, code, got, want)
 				}
 			}
+			if m.floor < stats.CompactRevision {
+				stepsWithUnsaved++
+			}
 		}
-		if servedUnsaved == 0 {
+		if stepsWithUnsaved == 0 {
 			t.Errorf("seed %d read no unsaved history", seed)
 		}
 	}
