@@ -36,6 +36,10 @@ func largestCluster() Scenario {
 			r.CheckShare(report.Target, "pod writes stored", r.Flows[record.Pods].Success, 1)
 			r.CheckTime(report.Target, "the latest pod delivery", podDelivery(r.Seconds, 100), time.Second)
 			r.CheckNone(report.Target, record.Relists, r.Counts[record.Relists])
+			if r.Plan.RestartApiservers > 0 {
+				window{name: "the restart"}.checkAllDone(r, record.Restarted, time.Minute)
+				r.CheckNone(report.Target, actor.ListsBegunAgain, r.Counts[actor.ListsBegunAgain])
+			}
 		},
 	}
 }
