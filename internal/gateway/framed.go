@@ -53,7 +53,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 	f := &framed{head: head}
 	if f.sort(h, peer, head.Method, path, query, h2.Value(head.Fields, "authorization")); !f.caller.Known || f.unauthorized() ||
 		f.Kind == apicall.Other && (!f.caller.Node || !strings.HasPrefix(path, "/api")) {
-		return nil
+		return f.takeNewcomer(head)
 	}
 	if (f.Kind == apicall.List || f.Kind == apicall.Watch) && head.Length == 0 {
 		f.servable = served.ReadOf(path, f.Namespace, f.Resource, query, head.Fields)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bufio"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -327,4 +328,30 @@ func TestWatchersThatMoveBetweenGatewaysMissNothing(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	all.Wait()
+}
+
+// A kube-proxy's first requests are watches, under a token that the gateway has never seen.
+func TestTheFirstWatchesOfANewTokenAreServedAndResumed(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	a, b := r.apiserver(store.apiserver()), r.apiserver(store.apiserver())
+	r.start(a, b)
+	watchAs := func(token, path string) watchReader {
+		body := r.client(nil).open(fmt.Sprint(path, "&watch=true&timeoutSeconds=600&resourceVersion=", firstVersion), "Authorization: Bearer "+token)
+		return watchReader{bufio.NewReader(body), body}
+	}
+	services := watchAs("proxy", allServices)
+	r.awaitServed(store, 1)
+	r.client(nil).call("GET", allServices+"&watch=true", "", "Authorization: Bearer bad").want(t, 401)
+	b.unready.Store(true)
+	r.await(b, false)
+	pods := watchAs("agent", "/api/v1/pods?fieldSelector=")
+	b.unready.Store(false)
+	r.await(b, true)
+	a.kill()
+	services.want(t, "MODIFIED", store.put("services", "shop", "web", 10))
+	pods.want(t, "MODIFIED", store.put("pods", "shop", "web", 10))
+	services.Close()
+	pods.Close()
+	eventually(t, "no request to hold room", func() bool { return r.handler.room.FullOfWatches() == 0 && r.handler.watches.open.Load() == 0 })
 }
