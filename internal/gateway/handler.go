@@ -23,8 +23,6 @@ import (
 )
 
 const (
-	// A node is arriving for this long after it has connected, and lists and watches all that it needs.
-	arrivalTime = time.Minute
 	// Only an Event keeps its seat for longer than this, so a resource whose shard is down does not hold up the others at its gate.
 	longestSeat = 250 * time.Millisecond
 	// The last gate only delays. A request that its queue drops joins again after rejoinAfter, and goes with no seat before longestDelay is over.
@@ -35,7 +33,7 @@ var (
 	eventPolicy = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, MostOverdue: 128, Allowance: 6 * time.Millisecond, LeaseAllowance: 4 * time.Millisecond}
 	// Statuses may delay Leases more than Events may, so Events give way first.
 	statusPolicy  = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, AllowedPart: 0.5, LeaseAllowance: 20 * time.Millisecond, Patience: 5 * time.Second}
-	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
+	arrivalPolicy = gate.Policy{LeastSeats: 8, Allowance: 50 * time.Millisecond, LeaseAllowance: 8 * time.Millisecond, Patience: 20 * time.Second}
 	// The remaining requests differ too much for their own times to tell anything, so only the Leases' delay takes seats away.
 	otherPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 16, OnlyFloods: true, LeaseAllowance: 10 * time.Millisecond, Patience: 5 * time.Second}
 	// Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
@@ -45,36 +43,36 @@ var (
 
 // A handler has what all requests share.
 type handler struct {
-	callers                    *identity.Callers
-	introductions              singleflight.Group
-	room                       *room.Room
-	direct                     *direct.Writer // nil without --direct
-	directEvents               *gate.Gate
-	events, statuses, arrivals *gate.Gate
-	others                     *gate.Gate
-	nodes                      nodeWindows
-	lists                      *listgate.Gate
-	podTurns                   *podstatus.Turns
-	brake                      gate.Brake
-	watches                    *watches
-	served                     *served.Server
-	link                       *linkqueue.Link
-	apiservers                 *upstream.Set
-	usage                      *usage.Ledger
-	caps                       usage.Caps
-	log                        *slog.Logger
-	proxyLog                   *log.Logger
-	metrics                    *metrics
-	leaving                    atomic.Bool
-	crowded                    atomic.Bool // it is nearly full, and other gateways have room
-	isolated                   atomic.Bool // it has no apiserver, and other gateways have
-	renewed                    atomic.Bool // an apiserver has renewed a Lease since the balancer last looked
+	callers                  *identity.Callers
+	introductions            singleflight.Group
+	room                     *room.Room
+	direct                   *direct.Writer // nil without --direct
+	directEvents             *gate.Gate
+	events, statuses, others *gate.Gate
+	arrivals                 *gate.Ranked
+	nodes                    nodeWindows
+	lists                    *listgate.Gate
+	podTurns                 *podstatus.Turns
+	brake                    gate.Brake
+	watches                  *watches
+	served                   *served.Server
+	link                     *linkqueue.Link
+	apiservers               *upstream.Set
+	usage                    *usage.Ledger
+	caps                     usage.Caps
+	log                      *slog.Logger
+	proxyLog                 *log.Logger
+	metrics                  *metrics
+	leaving                  atomic.Bool
+	crowded                  atomic.Bool // it is nearly full, and other gateways have room
+	isolated                 atomic.Bool // it has no apiserver, and other gateways have
+	renewed                  atomic.Bool // an apiserver has renewed a Lease since the balancer last looked
 }
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	return &handler{
 		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
-		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.New(arrivalPolicy), others: gate.New(otherPolicy),
+		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.NewRanked(arrivalPolicy), others: gate.New(otherPolicy),
 		usage: usage.NewLedger(), link: linkqueue.New(), log: log,
 		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(time.Now()), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}

@@ -110,7 +110,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keyspace_gateway_link_full_seconds_total", Help: "Time in which Events, lists or served watches have waited for room on the gateway's network link.",
 	}, func() float64 { return h.link.Stats().Busy.Seconds() }))
-	gates := map[string]*gate.Gate{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
+	gates := map[string]interface{ Stats() gate.Stats }{"events": h.events, "statuses": h.statuses, "arrivals": h.arrivals, "others": h.others}
 	if h.direct != nil {
 		gates["direct"] = h.directEvents
 		registry.MustRegister(whyForwarded(h.direct.Clearance))

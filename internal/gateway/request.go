@@ -82,7 +82,7 @@ func (r *request) consider(fields []h2.Field) {
 	r.write, r.writable = r.direct.Takes(r.caller, r.method, r.path, r.query, fields)
 }
 
-// gate returns where the request needs a seat for its next step, or nil.
+// gate returns where the request needs a seat for its next step, or nil. That of a request which arrives is in joinArrivals.
 func (r *request) gate() *gate.Gate {
 	switch {
 	case r.Kind == apicall.Event && r.writable:
@@ -91,12 +91,8 @@ func (r *request) gate() *gate.Gate {
 		return r.events
 	case r.Kind == apicall.Status && r.caller.Node:
 		return r.statuses
-	case r.renews() && r.caller.Known, r.Kind == apicall.Lease && r.caller.Node, r.path == "/readyz":
+	case r.renews() && r.caller.Known, r.Kind == apicall.Lease && r.caller.Node, r.path == "/readyz", r.arrives():
 		return nil
-	case !r.caller.Known || r.caller.User != nil && !r.caller.Node: // a node's token may have yet to renew
-		return r.others
-	case r.registers(), (r.Kind == apicall.List || r.Kind == apicall.Watch) && time.Since(r.peer.Since) < arrivalTime:
-		return r.arrivals
 	default:
 		return r.others
 	}
@@ -135,7 +131,9 @@ func (r *request) proceed() {
 }
 
 func (r *request) joinGate() {
-	if g := r.gate(); g != nil {
+	if r.arrives() {
+		r.joinArrivals()
+	} else if g := r.gate(); g != nil {
 		g.Join(r.tenant(), r.caller.Account(), r.seated)
 	} else {
 		r.send()
@@ -224,8 +222,11 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 		r.events.LeaseTook(took)
 		r.statuses.LeaseTook(took)
 		r.podTurns.LeaseTook(took)
-		r.arrivals.LeaseTook(took)
 		r.others.LeaseTook(took)
+	}
+	// While renewals need no apiserver, only each node's first Lease is forwarded, and that is no reason to keep nodes out.
+	if r.renews() && served && from.General && !r.direct.Renews() {
+		r.arrivals.LeaseTook(took)
 	}
 }
 

@@ -43,7 +43,8 @@ type Gate struct {
 	paces   paces
 
 	mu      sync.Mutex
-	queue   *admission.Queue[*Turn]
+	queue   *admission.Queue[*Turn] // nil in a Ranked gate
+	waiting line                    // that queue, or the Ranked gate's
 	limit   limit
 	ceiling ceiling
 	seats
@@ -51,11 +52,18 @@ type Gate struct {
 	shedding          bool // a call of shed is due
 }
 
+// A line holds the requests that wait for seats.
+type line interface {
+	Len() int
+	Pop(now time.Duration) (*Turn, bool)
+	Shed(now time.Duration, refuse func(*Turn, time.Duration))
+}
+
 // New returns an empty gate.
 func New(p Policy) *Gate {
 	g := &Gate{level: p.Level, backlog: p.Backlog, began: lastRest(time.Now()), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
 	g.seats = seats{mostOverdue: p.MostOverdue, overdueIn: map[string]int{}, marks: map[string]mark{}}
-	g.queue.Grace = p.Patience
+	g.queue.Grace, g.waiting = p.Patience, g.queue
 	return g
 }
 
@@ -72,7 +80,7 @@ type Turn struct {
 	// The gate's lock guards these.
 	seated, overdue bool
 	older, newer    *Turn
-	since           time.Duration // when it was seated
+	since           time.Duration // when it was seated, and before that when it joined a Ranked gate
 }
 
 // unlock then gives the verdicts that have fallen due.
@@ -163,7 +171,7 @@ func (g *Gate) seat(now time.Duration) {
 	g.limit.adjust(now)
 	g.freeOverdue(now)
 	for g.seated < min(g.limit.open(now), int(g.ceiling)) {
-		t, ok := g.queue.Pop(now)
+		t, ok := g.waiting.Pop(now)
 		if !ok {
 			break
 		}
@@ -176,7 +184,7 @@ func (g *Gate) seat(now time.Duration) {
 		g.judge(t, false)
 	}
 	g.limit.used = max(g.limit.used, g.seated)
-	if !g.shedding && g.queue.Len() > 0 {
+	if !g.shedding && g.waiting.Len() > 0 {
 		g.shedding = true
 		time.AfterFunc(shedEvery, g.shed)
 	}
@@ -187,7 +195,7 @@ func (g *Gate) shed() {
 	defer g.unlock()
 	now := g.now()
 	g.shedding = false
-	g.queue.Shed(now, func(t *Turn, _ time.Duration) { g.judge(t, true) })
+	g.waiting.Shed(now, func(t *Turn, _ time.Duration) { g.judge(t, true) })
 	g.seat(now)
 }
 
@@ -198,5 +206,5 @@ type Stats struct{ Seats, Seated, Waiting int }
 func (g *Gate) Stats() Stats {
 	g.mu.Lock()
 	defer g.unlock()
-	return Stats{min(int(g.limit.seats), int(g.ceiling)), g.seated, g.queue.Len()}
+	return Stats{min(int(g.limit.seats), int(g.ceiling)), g.seated, g.waiting.Len()}
 }
