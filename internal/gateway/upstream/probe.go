@@ -91,6 +91,11 @@ func (p *prober) report(err error) {
 func (p *prober) probe(ctx context.Context) error {
 	t := p.server.transports.Load()
 	health, err := p.health(ctx, t)
+	if health >= storeInDoubt {
+		p.server.start.end()
+	} else {
+		p.server.start.noteFailure(err)
+	}
 	if p.server.health.Swap(health) != health {
 		p.checked = nil
 	}

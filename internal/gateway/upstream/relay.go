@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
@@ -38,6 +39,8 @@ type Relay struct {
 	unbegun int
 	owed    bool        // by Server
 	over    func() bool // says that it need not be recalled
+	// toStarting says that it was sent to an apiserver that was starting, and doubted that such a one has forbidden it. The rest of that answer is dropped.
+	toStarting, doubted bool
 
 	mu                    sync.Mutex
 	watch                 *resume.Watch // or nil
@@ -102,6 +105,7 @@ func (r *Relay) startOn(client *h2.Client) (dealtWith bool) {
 	}
 	fields = append(fields, naming...)
 
+	r.toStarting = r.Server.start.underWay()
 	r.mu.Lock()
 	canceled := r.canceled || r.interrupted
 	if !canceled {
@@ -181,6 +185,11 @@ func (r *relayReceiver) ended() {
 
 func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 	r.settle()
+	r.doubted = status == http.StatusForbidden && (r.toStarting || r.Server.start.underWay())
+	if r.doubted {
+		r.Received(nil, last)
+		return
+	}
 	if last {
 		r.ended()
 	}
@@ -188,14 +197,27 @@ func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 }
 
 func (r *relayReceiver) Received(data []byte, last bool) {
+	if r.doubted {
+		r.dropDoubted(len(data), last)
+		return
+	}
 	if last {
 		r.ended()
 	}
 	r.answers.Received(data, last)
 }
 
+func (r *relayReceiver) dropDoubted(bytes int, last bool) {
+	if last {
+		r.Failed(errStarting)
+	} else {
+		(*Relay)(r).widenCall(bytes)
+	}
+}
+
 func (r *relayReceiver) Failed(err error) {
 	r.ended()
+	r.doubted = false
 	if r.owed && errors.Is(err, context.Canceled) {
 		r.owed = false
 		r.Server.owed[r.Kind].Forgive()

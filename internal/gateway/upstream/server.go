@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -49,6 +50,7 @@ type Server struct {
 	watches     watchLoad
 	loneWatches recall // which travel alone, so that no ping ends them
 	failedDial  atomic.Pointer[failedDial]
+	start       start
 }
 
 type failedDial struct {
@@ -88,7 +90,11 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	if join(&s.recalls[kind]); kind == apicall.Watch && TravelsAlone(r, caller) {
 		join(&s.loneWatches)
 	}
+	starting := s.start.underWay()
 	response, err := s.transports.Load().of(r, kind, caller).RoundTrip(r.WithContext(ctx))
+	if err == nil && response.StatusCode == http.StatusForbidden && (starting || s.start.underWay()) {
+		return nil, errors.Join(errStarting, response.Body.Close())
+	}
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols { // whose connection net/http has let go of
 		body := response.Body
 		context.AfterFunc(ctx, func() { _ = body.Close() }) // an error means that it is closed
@@ -107,6 +113,7 @@ func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error)
 	if err = fmt.Errorf("%w: %w", ErrUnsent, err); ctx.Err() == nil {
 		s.failedDial.Store(&failedDial{time.Now(), err})
 		s.health.Store(silent)
+		s.start.noteFailure(err)
 	}
 	return nil, err
 }

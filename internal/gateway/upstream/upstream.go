@@ -1,6 +1,6 @@
 // Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
 //
-// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
+// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made, or if that has forbidden it while starting. On one apiserver,
 // an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
 // on a connection that was used before, which no caller's is.
 package upstream
@@ -98,6 +98,7 @@ func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
 	for _, server := range s.servers {
 		all.Go(func() {
 			p := &prober{server: server, log: log.With("apiserver", server.Host)}
+			server.start.begin() // for all that the gateway knows
 			p.report(p.probe(ctx))
 			go p.run(ctx)
 		})
