@@ -196,3 +196,32 @@ func TestAWatchThatIsTooOldForOneAPIServerGoesToAnother(t *testing.T) {
 		}
 	}
 }
+
+// After a freeze of all apiservers, the first to answer may be one that restarted after the watch's last event.
+func TestAWatchThatIsTooOldForTheFirstAPIServerToReturnWaitsForTheNext(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	serveOld, broken := store.apiserver(), make(chan struct{})
+	var watches atomic.Int64
+	old := r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+		if watches.Add(1) > 1 {
+			serveOld(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.(http.Flusher).Flush()
+		<-broken
+	})
+	store.put("services", "shop", "web", 10)
+	young := r.apiserver(store.apiserver())
+	r.start(old, young)
+	young.unready.Store(true)
+	r.await(young, false)
+	pods := r.node().watch("/api/v1/pods?timeoutSeconds=600", firstVersion)
+	old.frozen.Lock()
+	eventually(t, "the old apiserver to be the worse", func() bool { return r.apiservers.Servers()[0].Health() < r.apiservers.Servers()[1].Health() })
+	close(broken)
+	eventually(t, "the young apiserver's refusal", func() bool { return young.served.Load() > 0 && store.watchesOf(nodeA) == 0 })
+	old.frozen.Unlock()
+	pods.want(t, "MODIFIED", store.put("pods", "shop", "web", 10))
+}

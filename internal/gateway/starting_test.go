@@ -19,11 +19,11 @@ func TestARestartingAPIServersRefusalIsNotPassedOn(t *testing.T) {
 			}
 		})
 		var down atomic.Bool
-		gone := &http.Server{Handler: a.Config.Handler, ErrorLog: a.Config.ErrorLog}
+		server := &http.Server{Handler: a.Config.Handler, ErrorLog: a.Config.ErrorLog}
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		go gone.Serve(tls.NewListener(hangingUp{listener, &down}, a.TLS))
-		t.Cleanup(func() { gone.Close() })
-		gone.SetKeepAlivesEnabled(false) // so that each probe dials
+		go func() { _ = server.Serve(tls.NewListener(hangingUp{listener, &down}, a.TLS)) }()
+		t.Cleanup(func() { server.Close() })
+		server.SetKeepAlivesEnabled(false) // so that each probe dials
 		a.URL = "https://" + listener.Addr().String()
 		node := speaking(r.start(a).node())
 

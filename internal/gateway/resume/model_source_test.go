@@ -150,6 +150,8 @@ func (s *source) OtherReady() bool {
 	return slices.ContainsFunc(s.servers[:s.at], server.ready) || slices.ContainsFunc(s.servers[s.at+1:], server.ready)
 }
 
+func (s *source) OtherReturning() bool { return !s.Ready() }
+
 // step lets the answer go on a little. As on a real connection, some of it can still come after an interruption.
 func (s *source) step() {
 	s.settle()

@@ -40,6 +40,8 @@ type Source interface {
 	// Ready reports whether the apiserver that was last asked is ready, and OtherReady whether another is.
 	Ready() bool
 	OtherReady() bool
+	// OtherReturning reports whether another may be ready in a moment, as when all come back from one freeze.
+	OtherReturning() bool
 	// Shedding reports whether the apiserver that was last asked has more than its share of watches. Shed claims one of those that should leave it.
 	Shedding() bool
 	Shed() bool
@@ -175,6 +177,9 @@ func (w *Watch) takeFrame(data []byte) (rest []byte) {
 		w.expiry = bytes.Clone(frame)
 		w.drop()
 		return nil
+	case event.Type == watch.Error && first && w.resumption != nil && !w.answer.secondOpinion && isExpiry(event) && w.Source.OtherReturning():
+		w.drop() // and ask again
+		return nil
 	case event.Type == watch.Error:
 		w.answer.final = true
 	case event.Type == watch.Bookmark && versionOf(string(event.ResourceVersion)) < w.answer.from: // from an apiserver that is behind the last
@@ -188,7 +193,11 @@ func (w *Watch) takeFrame(data []byte) (rest []byte) {
 }
 
 func (w *Watch) deservesSecondOpinion(failure watchstream.Event) bool {
-	return !w.answer.secondOpinion && bytes.Contains(failure.Object, []byte("too old resource version")) && w.Source.OtherReady()
+	return !w.answer.secondOpinion && isExpiry(failure) && w.Source.OtherReady()
+}
+
+func isExpiry(failure watchstream.Event) bool {
+	return bytes.Contains(failure.Object, []byte("too old resource version"))
 }
 
 // moveIfSurplus moves a watch only just after an event or a bookmark, when it has a version that every apiserver still knows.

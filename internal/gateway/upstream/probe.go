@@ -95,6 +95,7 @@ func (p *prober) probe(ctx context.Context) error {
 		p.server.start.end()
 	} else {
 		p.server.start.noteFailure(err)
+		p.server.troubledAt.Store(new(time.Now()))
 	}
 	if p.server.health.Swap(health) != health {
 		p.checked = nil

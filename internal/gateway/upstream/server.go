@@ -51,6 +51,7 @@ type Server struct {
 	loneWatches recall // which travel alone, so that no ping ends them
 	failedDial  atomic.Pointer[failedDial]
 	start       start
+	troubledAt  atomic.Pointer[time.Time] // when it last failed its own checks, or nil
 }
 
 type failedDial struct {

@@ -1,6 +1,11 @@
 package upstream
 
-import "example.com/keyspace.git/internal/gateway/resume"
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/resume"
+)
 
 // resumingPerAPIServer is how many watches may wait for each ready apiserver's answer while they resume. A Lease then waits behind no more than those.
 const resumingPerAPIServer = 8
@@ -53,6 +58,14 @@ func (r *watchSource) otherWithMostWatches() (best *Server) {
 		}
 	}
 	return best
+}
+
+// OtherReturning goes by the apiserver that was last asked. If that has long been ready, the others' trouble is their own, and may last.
+func (r *watchSource) OtherReturning() bool {
+	const together = 5 * time.Second
+	troubledAt := r.Server.troubledAt.Load()
+	return troubledAt != nil && time.Since(*troubledAt) < together &&
+		slices.ContainsFunc(r.set.servers, func(o *Server) bool { return o != r.Server && o.General && !o.start.underWay() })
 }
 
 func (r *watchSource) Interrupt()       { (*Relay)(r).interrupt() }
