@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/gateway/auditlog"
 	"example.com/keyspace.git/internal/gateway/clearance"
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/host"
@@ -18,7 +19,8 @@ import (
 type directFlags struct {
 	resources, authorizers []string
 	reservedHosts          []string
-	files                  clearance.Files
+	audit                  auditlog.Options
+	encryption             string
 	unaudited              bool
 	acceptedRelease        string
 	dir, config, cert, key string
@@ -29,9 +31,11 @@ type directFlags struct {
 func (f *directFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.resources, "direct", nil, "write nodes' events, their leases or both straight to the store, as in events,leases")
-	flags.StringVar(&f.files.AuditPolicy, "audit-policy-file", "", "with --direct: a copy of the apiservers' file, or none")
-	flags.StringVar(&f.files.Encryption, "encryption-provider-config", "", "with --direct: a copy of the apiservers' file, or none")
-	// This keeps direct writes where the apiservers have an audit policy. It is off by default, since no test finds every rule that the gateway's copy
+	f.audit.AddFlags(flags)
+	flags.Lookup("audit-policy-file").Usage = "with --direct: a copy of the apiservers' file, or none"
+	flags.Lookup("audit-log-path").Usage = "with --direct: a file of the gateway's own for the audit records of its writes, or - for standard output"
+	flags.StringVar(&f.encryption, "encryption-provider-config", "", "with --direct: a copy of the apiservers' file, which is read again every second, or none")
+	// This keeps direct writes where the apiservers have an audit policy and the gateway has no audit log. It is off by default, since no test finds every rule that the gateway's copy
 	// of the policy lacks. Turn it on if the nodes' Events and Leases need no audit. See journal/bugs/a-direct-write-misses-the-audit-log.md.
 	flags.BoolVar(&f.unaudited, "direct-unaudited", false, "with --direct: write directly even if the apiservers have an audit policy, since these writes need no audit")
 	// This keeps direct writes through an upgrade to the next release of Kubernetes. It is off by default, since no test can find every new source of
@@ -53,8 +57,8 @@ func (f *directFlags) options() (_ *direct.Options, err error) {
 	if len(f.resources) == 0 {
 		return nil, nil
 	}
-	o := &direct.Options{Settings: clearance.Settings{Files: f.files, Unaudited: f.unaudited, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
-	o.ReservedHosts = f.reservedHosts
+	o := &direct.Options{Settings: clearance.Settings{AuditPolicy: f.audit.PolicyFile, Unaudited: f.unaudited, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
+	o.ReservedHosts, o.Audits, o.Encryption = f.reservedHosts, f.audit.HasBackend(), f.encryption
 	if f.acceptedRelease != "" {
 		err = clearance.CheckAcceptable(f.acceptedRelease)
 		if err != nil {
@@ -69,8 +73,11 @@ func (f *directFlags) options() (_ *direct.Options, err error) {
 		}
 		o.Resources = append(o.Resources, resource)
 	}
-	if f.files.AuditPolicy == "" || f.files.Encryption == "" {
+	if o.AuditPolicy == "" || o.Encryption == "" {
 		return nil, errors.New("--direct needs --audit-policy-file and --encryption-provider-config: give each a copy of the apiservers' file, or none if they have none")
+	}
+	if o.Audits && o.AuditPolicy == clearance.None {
+		return nil, errors.New("an audit log needs a copy of the apiservers' policy, in --audit-policy-file")
 	}
 	o.Cluster, o.Trust, err = f.findStore()
 	return o, err

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/gateway"
+	"example.com/keyspace.git/internal/gateway/auditlog"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/host/adminserver"
 	"example.com/keyspace.git/internal/host/pulse"
@@ -88,6 +89,13 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	}
 	if o.Direct, err = o.direct.options(); err != nil {
 		return err
+	}
+	if o.Direct != nil {
+		o.Audit, err = auditlog.Open(&o.direct.audit)
+		if err != nil {
+			return fmt.Errorf("open the audit log: %w", err)
+		}
+		defer o.Audit.Close()
 	}
 	o.Memory = min(memory/10*9, debug.SetMemoryLimit(-1)) // which is GOMEMLIMIT
 	debug.SetMemoryLimit(o.Memory)

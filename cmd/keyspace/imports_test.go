@@ -113,12 +113,13 @@ var mayImport = map[string]string{
 	"watchstream":  "",
 	"resume":       "apicall watchstream",
 	"upstream":     "debt identity pause resume",
-	"clearance":    "store upstream",
+	"encryption":   "pause",
+	"clearance":    "encryption store upstream",
 	"objects":      "",
 	"store":        "debt etcdwire pause rpc",
 	"finder":       "objects store upstream",
 	"auditlog":     "",
-	"direct":       "clearance finder topology",
+	"direct":       "auditlog clearance finder topology",
 	"balance":      "",
 	"podstatus":    "gate watchstream",
 	"listgate":     "",
@@ -129,6 +130,7 @@ var mayImport = map[string]string{
 	"gateway":      "usage served listgate podstatus balance direct front gate room upstream",
 
 	// For tests.
+	"mockkms":    "",
 	"knownbug":   "",
 	"randomreq":  "",
 	"simulation": "mirror proposer session state",

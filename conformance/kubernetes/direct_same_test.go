@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -73,10 +74,12 @@ type player struct {
 	t            *testing.T
 	keys, events *clientv3.Client
 	callers      map[string]*http.Client
-	series       bool // is the generator's
+	series       bool     // is the generator's
+	auditIDs     []string // of the requests that audited is to describe
+	nodeRequests int      // all that should have been audited
 }
 
-// play records each request with its reply and what is then stored, and at last what watches have seen.
+// play records each request with its reply and what is then stored, and at last what watches have seen and what was audited.
 func (p *player) play(server string) (record []string) {
 	t, admin := p.t, p.plane.client(1, adminToken)
 	from := func(prefix string) metav1.ListOptions {
@@ -111,7 +114,7 @@ func (p *player) play(server string) (record []string) {
 	_, err = admin.CoreV1().Events(compared).Create(t.Context(), last, metav1.CreateOptions{})
 	must(t, err)
 	must(t, p.renew(t.Context()))
-	return slices.Concat(record, p.seen(events, last.Name), p.seen(leases, directNode))
+	return slices.Concat(record, p.seen(events, last.Name), p.seen(leases, directNode), p.audited())
 }
 
 func (p *player) seen(w watch.Interface, last string) (record []string) {
@@ -135,7 +138,7 @@ func (p *player) storedLease(name string) *coordination.Lease {
 	if must(p.t, err); stored.Count == 0 {
 		return nil
 	}
-	lease := decoded(stored.Kvs[0].Value).(*coordination.Lease)
+	lease := decoded(p.decrypt(p.t, stored.Kvs[0].Key, stored.Kvs[0].Value)).(*coordination.Lease)
 	lease.ResourceVersion = fmt.Sprint(stored.Kvs[0].ModRevision)
 	return lease
 }
@@ -151,13 +154,23 @@ func (p *player) send(server string, r generated) string {
 	body, err := io.ReadAll(response.Body)
 	must(t, err)
 	reply, h := decoded(body), response.Header
+	ofNode := (r.caller == "a" || r.caller == "b") && !strings.HasSuffix(r.path, "timeout=soon") // which is refused before the caller is known
+	if ofNode {
+		p.nodeRequests++
+	}
+	if h.Get("Retry-After") == "0" { // the gateway had logged its beginning, and will forward it now
+		return p.send(server, r)
+	}
+	if ofNode && (r.method != http.MethodPatch || len(r.body) > 0 && json.Valid(r.body)) { // some apiservers fail to log the end of any other patch
+		p.auditIDs = append(p.auditIDs, h.Get("Audit-Id"))
+	}
 	record := fmt.Sprintln(r.caller, r.method, r.path, r.header, "\n", response.Status, h["Content-Type"], h["Cache-Control"], h["Warning"], describe(reply))
 
 	stored, err := p.keys.Get(t.Context(), r.key)
 	must(t, err)
 	for _, kv := range stored.Kvs {
 		object, _ := reply.(metav1.Object)
-		record += fmt.Sprintln("stored in", len(kv.Value), "bytes by write", kv.Version, describe(decoded(kv.Value)),
+		record += fmt.Sprintln("stored in", len(kv.Value), "bytes by write", kv.Version, describe(decoded(p.decrypt(t, kv.Key, kv.Value))),
 			"at the reply's revision:", object != nil && object.GetResourceVersion() == strconv.FormatInt(kv.ModRevision, 10))
 		if kv.Lease != 0 {
 			lease, err := p.events.TimeToLive(t.Context(), clientv3.LeaseID(kv.Lease))

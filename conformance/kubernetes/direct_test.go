@@ -46,6 +46,10 @@ type directTest struct {
 	node  *kubernetes.Clientset
 	lease *coordination.Lease
 	names atomic.Int64
+
+	nodeFiles rest.TLSClientConfig
+	auditLogs auditLogs // or nil
+	decrypt   func(t *testing.T, key, stored []byte) []byte
 }
 
 const (
@@ -61,17 +65,25 @@ func directFlags(store *harness.Cluster, audit, encryption string) []string {
 	return []string{"--direct=events,leases", "--dir=" + store.Dir, "--audit-policy-file=" + audit, "--encryption-provider-config=" + encryption}
 }
 
-func startDirectTest(t *testing.T) *directTest {
+func needKubectl(t *testing.T) {
 	needKubernetes(t)
 	if _, err := exec.LookPath("kubectl"); err != nil {
 		t.Skip("skipped: kubectl is not on the PATH")
 	}
+}
+
+func startDirectTest(t *testing.T) *directTest {
+	needKubectl(t)
 	t.Parallel()
 	return startDirectTestOn(t, harness.Start(t, harness.Options{}))
 }
 
 func startDirectTestOn(t *testing.T, store *harness.Cluster, apiserverFlags ...string) *directTest {
-	d := &directTest{gatewayTest: &gatewayTest{store: store}}
+	return startDirectTestWith(t, store, apiserverFlags, nil)
+}
+
+func startDirectTestWith(t *testing.T, store *harness.Cluster, apiserverFlags, gatewayFlags []string) *directTest {
+	d := &directTest{gatewayTest: &gatewayTest{store: store}, decrypt: func(_ *testing.T, _, stored []byte) []byte { return stored }}
 	d.flags = append(kubeFlags(t, d.store), "--enable-admission-plugins=NodeRestriction", "--event-ttl=30m")
 	d.flags = append(d.flags, apiserverFlags...)
 	d.plane = startAPIServers(t, append([]string{"--authorization-mode=Node,RBAC"}, d.flags...)...)
@@ -80,6 +92,7 @@ func startDirectTestOn(t *testing.T, store *harness.Cluster, apiserverFlags ...s
 	d.run(t, "-n kube-public create --validate=false -f ../../deploy/gateway-direct-rbac.yaml")
 	createNamespace(t, d.plane.client(0, adminToken), shop)
 	d.plane.gatewayFlags = directFlags(d.store, d.file("audit.yaml", logsNothing), d.file("encryption.yaml", encryptsSecrets))
+	d.plane.gatewayFlags = append(d.plane.gatewayFlags, gatewayFlags...)
 	d.startGateway()
 	d.lease = createNode(t, d.node, directNode)
 	d.awaitWays(t, "direct", "direct")
@@ -89,7 +102,8 @@ func startDirectTestOn(t *testing.T, store *harness.Cluster, apiserverFlags ...s
 // startGateway starts the gateway, and connects the node to it.
 func (d *directTest) startGateway() {
 	d.gateway = d.plane.startGateway(d.plane.apiservers...)
-	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.plane.issue("system:node:"+directNode, "system:nodes")})
+	d.nodeFiles = d.plane.issue("system:node:"+directNode, "system:nodes")
+	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.nodeFiles})
 }
 
 // file writes a YAML document.

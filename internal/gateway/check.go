@@ -37,7 +37,7 @@ func Check(ctx context.Context, o Options, apiserver string, patience time.Durat
 	if !apiservers.Ready() {
 		return nil, errors.New("the gateway could not use this apiserver")
 	}
-	writer, err := direct.Start(ctx, *o.Direct, apiservers, 0, slog.New(slog.DiscardHandler))
+	writer, err := direct.Start(ctx, *o.Direct, apiservers, nil, 0, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}

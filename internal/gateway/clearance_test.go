@@ -100,11 +100,12 @@ func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 
 func (r *rig) clearingIn(book *rulebook, auditPolicy string) func(namespace string) bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
-		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{clearance.Events}, Files: clearance.Files{AuditPolicy: auditPolicy, Encryption: clearance.None}},
+		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{clearance.Events}, AuditPolicy: auditPolicy},
 		APIServers: clearance.APIServersOf(r.apiservers), Store: book, Probe: book.probe, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
 	return func(namespace string) bool {
-		return cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")
+		_, ok := cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")
+		return ok
 	}
 }
 

@@ -9,7 +9,7 @@
 //	podstatus  puts it off, if it is for the status of a pod whose workload floods the apiservers
 //	gate       holds it back while its like delay Leases
 //	listgate   holds it back, if it is a list, while its like cost too much
-//	direct     writes it to the store, if it is sure of it, with clearance, objects and store
+//	direct     writes it to the store, if it is sure of it, with clearance, objects, encryption, auditlog and store
 //	finder     narrows it, if it lists one object's Events
 //	upstream   carries any other to an apiserver
 //	served     takes a list or a watch back once an apiserver has accepted it, if many callers share its objects
@@ -32,6 +32,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/keyspace.git/internal/gateway/auditlog"
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -62,6 +63,8 @@ type Options struct {
 	ShutdownDelay time.Duration
 	// Direct is nil to forward everything.
 	Direct *direct.Options
+	// Audit gets the records of the requests that the gateway answers in an apiserver's place. It may be nil.
+	Audit *auditlog.Log
 	// Pulse is called ten times a second while the gateway makes progress.
 	Pulse func()
 	Log   *slog.Logger
@@ -105,7 +108,7 @@ func Start(listen func() (net.Listener, error), o Options) (_ *Gateway, err erro
 	g.apiservers.Probe(ctx, o.Log)
 	var writer *direct.Writer
 	if o.Direct != nil {
-		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers, min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
+		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers, o.Audit, min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
 			return nil, err
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	rejected // for its certificate or its body
 	unsent
 	lost   // it was sent, and got no answer
-	failed // it was for a Lease, and an apiserver answered with 429 or a server error
+	failed // it was for a Lease, and an apiserver answered with 429 or a server error. Or a strict audit log did not take its record
 	putOff // it was for the status of a pod whose workload floods, which its kubelet will send again
 	outcomes
 )
@@ -73,6 +73,7 @@ func (m *metrics) served(kind apicall.Kind, o outcome, took time.Duration) {
 
 // Register adds the gateway's metrics to a registry.
 func (g *Gateway) Register(registry prometheus.Registerer) {
+	g.options.Audit.Register(registry)
 	h := g.handler
 	registry.MustRegister(h.metrics.requests, h.metrics.times, h.metrics.slowWatches, h.metrics.sentAway)
 	gauge := func(name, help string, labels prometheus.Labels, read func() float64) {

@@ -10,6 +10,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/auditlog"
 	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/gate"
@@ -79,7 +80,7 @@ func (r *request) registers() bool { return r.method == http.MethodPost && r.pat
 // consider takes what matters of the headers, and finds whether the request may be written directly.
 func (r *request) consider(fields []h2.Field) {
 	r.accept = h2.Value(fields, "accept")
-	r.write, r.writable = r.direct.Takes(r.caller, r.method, r.path, r.query, fields)
+	r.write, r.writable = r.direct.Takes(r.caller, r.method, auditlog.Origin{Received: r.began, IP: r.peer.IP, Path: r.path, Query: r.query}, fields)
 }
 
 // gate returns where the request needs a seat for its next step, or nil. That of a request which arrives is in joinArrivals.
@@ -170,7 +171,7 @@ func (r *request) send() {
 	switch {
 	case !r.writable:
 		r.forwardByCost()
-	case r.direct.Clears(r.write):
+	case r.direct.Clears(&r.write):
 		r.direct.Write(r.ctx, r.write, r.body, r.written)
 	default:
 		r.written(direct.Declined, apicall.Answer{})
@@ -186,9 +187,11 @@ func (r *request) written(outcome direct.Outcome, answer apicall.Answer) {
 		r.callers.Answered(r.caller, answer.Status, r.renews())
 		r.way.reply(answer)
 	case direct.Shed:
-		r.refuse(shed, apicall.Shed())
+		r.refuse(shed, answer)
 	case direct.Lost:
-		r.refuse(lost, apicall.Failure(apierrors.NewTimeoutError("the gateway lost the store's answer, so the request may have been applied", 0)))
+		r.refuse(lost, answer)
+	case direct.Unlogged:
+		r.refuse(failed, answer)
 	case direct.Declined:
 		r.writable = false
 		r.proceed()

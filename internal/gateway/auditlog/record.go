@@ -63,11 +63,13 @@ type Record struct {
 	event  auditapi.Event // of the stage RequestReceived
 }
 
-// NewRecord takes what the policy says of a request. It returns nil if that is not logged.
+// Keeps takes what the policy says of a request, and reports whether that is logged here.
+func (l *Log) Keeps(config audit.RequestAuditConfig) bool {
+	return l != nil && config.Level.GreaterOrEqual(auditapi.LevelMetadata)
+}
+
+// NewRecord is for a request that the log Keeps.
 func (l *Log) NewRecord(config audit.RequestAuditConfig, r Request) *Record {
-	if l == nil || !config.Level.GreaterOrEqual(auditapi.LevelMetadata) {
-		return nil
-	}
 	a, received := r.Attributes, metav1.NewMicroTime(r.Received)
 	record := &Record{log: l, config: config, reason: r.Reason, urgent: r.Urgent, event: auditapi.Event{
 		Level: config.Level, AuditID: uuid.NewUUID(), Stage: auditapi.StageRequestReceived,

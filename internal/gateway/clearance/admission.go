@@ -143,7 +143,7 @@ func hooksOf(o *object) (hooks []hook, matters bool) {
 
 // fallsUnder takes a rule for any version, or for Events' other group, to match, as it does under the default matchPolicy.
 func (o Op) fallsUnder(rule admissionregistration.RuleWithOperations) bool {
-	resource := o.Resource().withGroup()
+	resource := o.Resource().WithGroup()
 	return covers(rule.Operations, ops[o].operation) &&
 		(covers(rule.APIGroups, resource.Group) || o.Resource() == Events && covers(rule.APIGroups, events.GroupName)) &&
 		slices.ContainsFunc(rule.Resources, func(named string) bool {

@@ -111,11 +111,11 @@ func (p *auditPolicy) takeWanted() (scopes []scope) {
 }
 
 // fault says why the policy may log an op that the gateway's copy does not.
-func (p *auditPolicy) fault(op Op, files *rules, unaudited bool) error {
+func (p *auditPolicy) fault(op Op, files *rules, goesByItsCopy bool) error {
 	switch {
 	case p == nil:
 		return errUnasked
-	case p.exists && !unaudited:
+	case p.exists && !goesByItsCopy:
 		return errAudits
 	case !p.exists || files.auditsAsARule(op):
 		return nil

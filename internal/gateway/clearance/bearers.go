@@ -122,7 +122,7 @@ func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last be
 	case err != nil && !hasStatus(err, http.StatusUnauthorized): // nothing else is about the token. An apiserver that is starting gives 403
 		found = last.unanswered(found.askedAt)
 	case err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated):
-		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, Groups: who.Groups}, Node: true, Until: found.askedAt.Add(bearerFreshness)}
+		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, UID: who.UID, Groups: who.Groups, Extra: extraOf(who)}, Node: true, Until: found.askedAt.Add(bearerFreshness)}
 		found.limit = found.askedAt.Add(longestUnanswered)
 		expiry := identity.ClaimsOf(caller.Authorization).Expiry
 		if !expiry.IsZero() && expiry.Before(found.limit) {
@@ -133,4 +133,12 @@ func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last be
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.known[hash] = found
+}
+
+func extraOf(who authentication.UserInfo) map[string][]string {
+	extra := make(map[string][]string, len(who.Extra))
+	for name, values := range who.Extra {
+		extra[name] = values
+	}
+	return extra
 }

@@ -1,6 +1,6 @@
 // Package clearance decides which writes the gateway may make in an apiserver's place.
 //
-// A write is cleared only if an apiserver would authorize it, pass it through admission unchanged, log nothing, and store it as the
+// A write is cleared only if an apiserver would authorize it, pass it through admission unchanged, and log and store it as the
 // gateway does. Each of those needs positive evidence, and none of it needs an apiserver to be well. There are two kinds.
 //
 // Rules can change at any time, so their evidence counts only for Freshness. The gateway reads them itself:
@@ -10,7 +10,7 @@
 //	mirror.go      keeps each of those current, from the store
 //	source.go      finds whether the apiservers keep it in that store
 //	watcher.go     asks the apiservers while the store cannot serve
-//	files.go       the copies of the audit policy and of the encryption configuration
+//	policyfile.go  the copy of the audit policy
 //
 // An apiserver's settings change only when it restarts or reloads a file. A silent apiserver applies no settings to anybody, so a finding
 // stands until the apiserver's next answer, and one that answers is examined again. One apiserver must have passed, and none may be objected to:
@@ -22,6 +22,7 @@
 //	plugins.go     finds which authorizers and admission plugins it runs
 //	tally.go       checks the operator's word on its audit policy and the order of its authorizers
 //	audit.go       keeps which writes its audit policy is known to leave out
+//	keys.go        keeps which key it is known to encrypt with
 //	bearers.go     asks whose each token is
 //	cutoff.go      ends the findings if apiservers are silent only to this gateway
 //
@@ -40,8 +41,11 @@ import (
 	"time"
 
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
+	"k8s.io/apiserver/pkg/audit"
 	"k8s.io/apiserver/pkg/authentication/user"
 
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -68,17 +72,20 @@ func objects(err error) bool { return errors.As(err, new(ObjectionError)) }
 
 var (
 	errUnasked  = errors.New("no answer has come yet")
-	errAudited  = errors.New("the audit policy logs them, but for any nodes or namespaces that it exempts")
+	errAudited  = errors.New("the audit policy logs them, but for any nodes or namespaces that it exempts: give the gateway --audit-log-path or --audit-webhook-config-file")
 	errAdmitted = errors.New("a webhook, admission policy or quota may match them, but for any namespaces that it exempts")
 )
 
 // Settings are what the operator says.
 type Settings struct {
 	Resources []Resource
-	Files     Files
+	// AuditPolicy names a copy of the apiservers' file, or is None.
+	AuditPolicy string
+	// Audits says that the gateway logs the writes that its AuditPolicy asks for.
+	Audits bool
 	// NodeAuthorizerFirst is the operator's word that no authorizer comes before the one named Node.
 	NodeAuthorizerFirst bool
-	// Unaudited is the operator's word that these writes need no audit. Without it, any audit policy at an apiserver has them forwarded.
+	// Unaudited is the operator's word that these writes need no audit. Without it or Audits, any audit policy at an apiserver has them forwarded.
 	Unaudited bool
 	// AcceptedRelease is "" or has passed CheckAcceptable. It is the operator's word that this release may be judged by the tests alone.
 	AcceptedRelease string
@@ -86,12 +93,16 @@ type Settings struct {
 	ReservedHosts []string
 }
 
+// goesByItsCopy reports whether the gateway may write directly beside an apiserver that has an audit policy.
+func (s Settings) goesByItsCopy() bool { return s.Audits || s.Unaudited }
+
 // Options configures a Clearance.
 type Options struct {
 	Settings
 	APIServers []APIServer
 	Store      Store
-	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
+	Keys       *encryption.Keyring
+	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else, given its present key.
 	Probe func(context.Context, APIServer, schema.GroupResource) error
 	// ProbeAsNode is Probe as a made-up node, with more shapes, and with writes that must be refused. It is used only on the AcceptedRelease.
 	ProbeAsNode func(context.Context, APIServer, schema.GroupResource) error
@@ -110,6 +121,8 @@ type Clearance struct {
 	admission  *admission
 	roles      func() *roles // which are followed from the first call on
 	refusal    func(Resource) error
+	keys       *encryption.Keyring
+	audits     bool
 	files      atomic.Pointer[rules]
 	verdicts   [opCount]atomic.Pointer[verdict]
 }
@@ -119,11 +132,26 @@ type verdict struct {
 	until time.Time
 	files *rules // by which it was judged
 	fault error  // nil if such writes are cleared, unless a rule singles out their node or namespace
+	grant
 }
 
-// Start gathers evidence until ctx ends. It fails only if the files are unusable.
+// A grant is what the apiservers' findings say of the writes that they clear.
+type grant struct {
+	key    *encryption.Key // that they were tested with
+	reason string          // that the authorizers give. Only a role gives one
+}
+
+// Terms are how a write that is cleared must be made.
+type Terms struct {
+	Key   *encryption.Key
+	Audit audit.RequestAuditConfig
+	// Reason is the one that an apiserver's authorizers would give for allowing it.
+	Reason string
+}
+
+// Start gathers evidence until ctx ends. It fails only if the audit policy is unusable.
 func Start(ctx context.Context, o Options) (*Clearance, error) {
-	c, first := &Clearance{refusal: o.Refusal}, o.Files.read()
+	c, first := &Clearance{refusal: o.Refusal, keys: o.Keys, audits: o.Audits}, readRules(o.AuditPolicy)
 	if c.files.Store(first); first.err != nil {
 		return nil, first.err
 	}
@@ -132,7 +160,7 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 			c.Ops = append(c.Ops, op)
 		}
 	}
-	c.cutoff = followCutoff(ctx, o.Store, o.ReservedHosts)
+	c.cutoff = followCutoff(ctx, o)
 	c.admission = followAdmission(ctx, o)
 	c.roles = sync.OnceValue(func() *roles { return followRoles(ctx, o) })
 	for _, server := range o.APIServers {
@@ -142,7 +170,7 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 	}
 	go func() {
 		for pause.For(ctx, askEvery) {
-			c.files.Store(o.Files.read())
+			c.files.Store(readRules(o.AuditPolicy))
 		}
 	}()
 	starting, started := context.WithTimeout(ctx, startPatience)
@@ -160,10 +188,16 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 }
 
 // Clears reports whether the gateway may make a node's write. name is "" for a create.
-func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) bool {
+func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) (_ Terms, cleared bool) {
 	v := c.verdicts[op].Load()
-	return v.inForce() && c.admission.ignores(op, namespace) && !v.files.audits(op, node, namespace, name) &&
-		!slices.ContainsFunc(c.inspectors, func(i *inspector) bool { return i.mayLog(op, node, namespace) })
+	if !v.inForce() || !c.admission.ignores(op, namespace) {
+		return Terms{}, false
+	}
+	terms := Terms{Key: v.key, Audit: v.files.auditOf(op, node, namespace, name), Reason: v.reason}
+	if terms.Audit.Level != auditapi.LevelNone {
+		return terms, c.audits
+	}
+	return terms, !slices.ContainsFunc(c.inspectors, func(i *inspector) bool { return i.mayLog(op, node, namespace) })
 }
 
 // InForce reports whether the evidence that all writes of a kind need is there.
@@ -186,7 +220,7 @@ func (v *verdict) inForce() bool { return v != nil && time.Until(v.until) > 0 }
 // obstacle says why an op is forwarded as a rule, though its evidence is there.
 func (c *Clearance) obstacle(op Op, files *rules) error {
 	switch {
-	case files.auditsAsARule(op):
+	case !c.audits && files.auditsAsARule(op):
 		return errAudited
 	case !c.admission.ignoresAsARule(op):
 		return errAdmitted
@@ -196,7 +230,8 @@ func (c *Clearance) obstacle(op Op, files *rules) error {
 }
 
 func (c *Clearance) undecided(op Op) bool {
-	err := c.sum(op, c.files.Load()).fault()
+	sum, _ := c.sum(op, c.files.Load())
+	err := sum.fault()
 	return err != nil && !objects(err)
 }
 
@@ -207,9 +242,9 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 	}
 	for _, op := range c.Ops {
 		files := c.files.Load()
-		sum := c.sum(op, files)
+		sum, granted := c.sum(op, files)
 		err := cmp.Or(sum.fault(), c.obstacle(op, files))
-		c.verdicts[op].Store(&verdict{sum.at.Add(Freshness), files, err})
+		c.verdicts[op].Store(&verdict{sum.at.Add(Freshness), files, err, granted})
 		switch {
 		case fmt.Sprint(err) == reported[op]:
 		case err == nil:
@@ -224,24 +259,28 @@ func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
 }
 
 // sum returns the weakest evidence for an op.
-func (c *Clearance) sum(op Op, files *rules) evidence {
-	byRole, fault := c.judgeAPIServers(op, files)
-	fault = cmp.Or(fault, c.cutoff.fault(op.Resource()))
+func (c *Clearance) sum(op Op, files *rules) (evidence, grant) {
+	key, err := c.keys.Key(op.Resource().WithGroup())
+	if err != nil {
+		return evidence{err: ObjectionError(err.Error())}, grant{}
+	}
+	reason, fault := c.judgeAPIServers(op, files, key.ID())
+	fault = cmp.Or(fault, c.cutoff.fault(op.Resource()), c.cutoff.leaseKeys.fault(op.Resource(), key.ID()))
 	switch {
 	case fault != nil:
-		return weakest(files.evidence(op), evidence{err: fault})
-	case byRole:
-		return weakest(files.evidence(op), c.admission.evidence(), c.roles().evidence(op))
+		return weakest(files.evidence(), evidence{err: fault}), grant{}
+	case reason != "":
+		return weakest(files.evidence(), c.admission.evidence(), c.roles().evidence(op)), grant{key, reason}
 	default:
-		return weakest(files.evidence(op), c.admission.evidence())
+		return weakest(files.evidence(), c.admission.evidence()), grant{key, reason}
 	}
 }
 
-// judgeAPIServers goes by those that have not left. One must have passed, none may be objected to, and each that is ready must have had its audit policy tested.
-func (c *Clearance) judgeAPIServers(op Op, files *rules) (byRole bool, _ error) {
+// judgeAPIServers goes by those that have not left. One must have passed, none may be objected to, and each that is ready must have had its audit policy and its key tested.
+func (c *Clearance) judgeAPIServers(op Op, files *rules, key encryption.ID) (reason string, _ error) {
 	reports := make([]report, len(c.inspectors))
 	for n, i := range c.inspectors {
-		reports[n] = i.report(op, files)
+		reports[n] = i.report(op, files, key)
 	}
 	lastHeard := slices.MaxFunc(reports, func(a, b report) int { return a.heardAt.Compare(b.heardAt) }).heardAt
 	passed, faults := false, []error(nil)
@@ -251,15 +290,15 @@ func (c *Clearance) judgeAPIServers(op Op, files *rules) (byRole bool, _ error) 
 		if !ready && lastHeard.Sub(r.heardAt) > leftAfter {
 			continue
 		}
-		if objects(r.fault) || ready && i.policy.Load().fault(op, files, i.options.Unaudited) != nil {
+		if objects(r.fault) || ready && r.untested {
 			blocking = worst(blocking, r.fault)
 		}
-		passed, byRole, faults = passed || r.fault == nil, byRole || r.byRole, append(faults, r.fault)
+		passed, reason, faults = passed || r.fault == nil, cmp.Or(reason, r.reason), append(faults, r.fault)
 	}
 	if passed {
-		return byRole, blocking
+		return reason, blocking
 	}
-	return byRole, worst(faults...)
+	return reason, worst(faults...)
 }
 
 // evidence says when something was last known to be in order, and what has gone wrong since.

@@ -78,7 +78,8 @@ func TestOneAPIServerMustPassAndNoneMayBeObjectedTo(t *testing.T) {
 			i.policy.Store(new(auditPolicy))
 			c.inspectors = append(c.inspectors, i)
 		}
-		err := c.sum(CreateEvent, &rules{at: now}).fault()
+		sum, _ := c.sum(CreateEvent, &rules{at: now})
+		err := sum.fault()
 		if (err == nil) != tc.want {
 			t.Errorf("%s: %v", name, err)
 		}

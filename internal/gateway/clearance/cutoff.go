@@ -11,6 +11,7 @@ import (
 	core "k8s.io/api/core/v1"
 	"k8s.io/client-go/kubernetes/scheme"
 
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/gateway/store"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -31,7 +32,7 @@ const (
 var (
 	errCutOff          = errors.New("no apiserver answers the gateway, yet the store shows that one runs, and its settings may have changed: check --apiservers, --reserved-apiserver-hosts and the network")
 	errMayBeCutOff     = errors.New("no apiserver answers the gateway, and the store does not show the apiservers' own Leases, so one may run with other settings")
-	errLeasesEncrypted = errors.New("no apiserver answers the gateway, and the store shows that one now encrypts Leases")
+	errLeasesEncrypted = errors.New("no apiserver answers the gateway, and the store shows that one now encrypts Leases in a way that the gateway cannot read")
 )
 
 // A cutoff ends the findings of a gateway that has lost its apiservers, if any apiserver goes on serving others.
@@ -42,6 +43,7 @@ var (
 // The exception is one that the operator has reserved for the control plane, since no node's write would ever have met its settings.
 type cutoff struct {
 	reservedHosts []string
+	leaseKeys     leaseKeys
 
 	mu        sync.Mutex
 	contactAt time.Time        // when an apiserver was last ready, or a check concluded
@@ -62,16 +64,17 @@ type unheardWork struct {
 // A leaseHolder is one process of an apiserver. If its Lease is encrypted, it is all the processes that use that Lease.
 type leaseHolder struct{ lease, identity string }
 
-func followCutoff(ctx context.Context, from Store, reservedHosts []string) *cutoff {
-	c := &cutoff{reservedHosts: reservedHosts, contactAt: time.Now()}
+func followCutoff(ctx context.Context, o Options) *cutoff {
+	c := &cutoff{reservedHosts: o.ReservedHosts, contactAt: time.Now()}
 	go func() {
 		for ctx.Err() == nil {
 			began := time.Now()
+			key, _ := o.Keys.Key(Leases.WithGroup()) // an error has renewals forwarded anyway
 			reading, cancel := context.WithTimeout(ctx, downAfter)
-			leases, err := from.APIServerLeases(reading)
+			leases, err := o.Store.APIServerLeases(reading)
 			cancel()
 			if err == nil {
-				c.learn(leases)
+				c.learn(leases, key.ID())
 			}
 			pause.For(ctx, askEvery-time.Since(began))
 		}
@@ -88,7 +91,7 @@ func (c *cutoff) noteContact(at time.Time) {
 	}
 }
 
-func (c *cutoff) learn(leases map[string]store.Copy) {
+func (c *cutoff) learn(leases map[string]store.Copy, key encryption.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	revisions := make(map[string]int64, len(leases))
@@ -103,6 +106,7 @@ func (c *cutoff) learn(leases map[string]store.Copy) {
 			continue
 		}
 		c.live = true
+		c.leaseKeys.learn(name, key, stored.Value != nil)
 		if identity != "" && slices.Contains(c.reservedHosts, host) { // if it is encrypted, the settings have changed in a way that binds the gateway too
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -40,25 +41,28 @@ type inspector struct {
 
 type opFindings struct {
 	permitted, plugins, stored, ordered finding
-	byRole                              bool // it is permitted by a role in the store, and not by the apiserver's flags
+	reason                              string  // for the permission. It is "" if that comes from the apiserver's flags, and not from a role in the store
+	key                                 keyTest // for which stored holds
 }
 
 // A report sums up an apiserver's findings for an op.
 type report struct {
-	fault   error
-	byRole  bool
-	heardAt time.Time
+	fault    error
+	untested bool // its audit policy or its key
+	reason   string
+	heardAt  time.Time
 }
 
-func (i *inspector) report(op Op, files *rules) report {
+func (i *inspector) report(op Op, files *rules, key encryption.ID) report {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	f := &i.findings[op]
-	fault := worst(i.general.fault(), f.permitted.fault(), f.plugins.fault(), f.stored.fault(), f.ordered.fault(), i.policy.Load().fault(op, files, i.options.Unaudited))
+	untested := worst(i.policy.Load().fault(op, files, i.options.goesByItsCopy()), f.key.fault(op.Resource(), key, i.server.Ready()))
+	fault := worst(i.general.fault(), f.permitted.fault(), f.plugins.fault(), f.stored.fault(), f.ordered.fault(), untested)
 	if fault != nil {
 		fault = fmt.Errorf("the apiserver %s: %w", i.server, fault)
 	}
-	return report{fault, f.byRole, i.heardAt}
+	return report{fault, untested != nil, f.reason, i.heardAt}
 }
 
 func (i *inspector) learn(f *finding, err error) {
@@ -83,8 +87,8 @@ func (i *inspector) lastContact() time.Time {
 	return i.concludedAt
 }
 
-// repeat makes a check again and again, until ctx ends. The check reports whether it has concluded.
-func (i *inspector) repeat(ctx context.Context, check func(context.Context) bool) {
+// repeat makes a check again and again, until ctx ends. The check reports whether it has concluded. early may bring the next one forward.
+func (i *inspector) repeat(ctx context.Context, early func() bool, check func(context.Context) bool) {
 	for retry := retryAfter; ctx.Err() == nil; {
 		checking, cancel := context.WithTimeout(ctx, checkTimeout)
 		wasReady, due := i.server.Ready(), time.Now().Add(checkEvery)
@@ -94,7 +98,7 @@ func (i *inspector) repeat(ctx context.Context, check func(context.Context) bool
 			due, retry = time.Now().Add(retry), min(2*retry, checkEvery)
 		}
 		cancel()
-		for pause.For(ctx, retryAfter) && time.Now().Before(due) {
+		for pause.For(ctx, retryAfter) && time.Now().Before(due) && !early() {
 			ready := i.server.Ready()
 			if ready && !wasReady { // it may have restarted
 				retry = retryAfter
@@ -110,7 +114,7 @@ func (i *inspector) run(ctx context.Context) {
 	var examined *plugins
 	var slowChecks sync.WaitGroup
 	endSlowChecks := func() {}
-	i.repeat(ctx, func(checking context.Context) bool {
+	i.repeat(ctx, func() bool { return false }, func(checking context.Context) bool {
 		found, err := i.check(checking, examined)
 		i.learn(&i.general, err)
 		if err != nil || found == examined {
@@ -182,12 +186,12 @@ func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, err
 
 func (i *inspector) checkPermissions(ctx context.Context) error {
 	for _, op := range i.ops {
-		byRole, err := checkPermission(ctx, i.server, op)
+		reason, err := checkPermission(ctx, i.server, op)
 		if !concluded(err) {
 			return err
 		}
 		i.mu.Lock()
-		i.findings[op].byRole = byRole
+		i.findings[op].reason = reason
 		i.findings[op].permitted.learn(err, true)
 		i.mu.Unlock()
 	}
@@ -205,11 +209,22 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 		}
 	}
 	probed, pluginsKnown, nodesRulesKnown := false, false, compared
-	i.repeat(ctx, func(ctx context.Context) bool {
+	presentKey := func() *encryption.Key {
+		key, _ := i.options.Keys.Key(first.Resource().WithGroup()) // the probe fails with the same error
+		return key
+	}
+	var key *encryption.Key
+	var began time.Time
+	keyIsDue := func() bool { return presentKey().ID() != key.ID() || key != nil && time.Since(began) >= probeKeyEvery }
+	i.repeat(ctx, keyIsDue, func(ctx context.Context) bool {
+		key, began = presentKey(), time.Now()
 		stored := i.options.Probe(ctx, i.server, first.API())
 		if stored == nil && !nodesRulesKnown {
 			stored = i.options.ProbeAsNode(ctx, i.server, first.API())
 			nodesRulesKnown = stored == nil
+		}
+		if presentKey() != key { // the probe may have used either
+			return false
 		}
 		if hasStatus(stored, http.StatusInternalServerError) { // a write gets 500 while its shard is down or full
 			stored = errors.New(stored.Error())
@@ -223,7 +238,21 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 		if concluded(stored) || !probed {
 			learn(func(f *opFindings) *finding { return &f.stored }, stored)
 		}
+		if concluded(stored) { // only now, so that no verdict joins this key to an earlier pass
+			i.learnKey(first, keyTest{key.ID(), began})
+		}
 		probed = probed || concluded(stored)
 		return concluded(stored) && pluginsKnown
 	})
+}
+
+// learnKey serves all ops of an API, given one.
+func (i *inspector) learnKey(one Op, tested keyTest) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, op := range i.ops {
+		if op.API() == one.API() {
+			i.findings[op].key = tested
+		}
+	}
 }

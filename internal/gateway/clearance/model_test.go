@@ -86,7 +86,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func (w *world) startGateway() {
 	o := Options{
-		Settings: Settings{Resources: []Resource{Events, Leases}, Files: Files{None, None}, ReservedHosts: []string{reservedHost}},
+		Settings: Settings{Resources: []Resource{Events, Leases}, AuditPolicy: None, ReservedHosts: []string{reservedHost}},
 		Store:    w.store, Probe: probeModel, Refusal: func(Resource) error { return nil }, Log: slog.New(slog.DiscardHandler),
 	}
 	for _, a := range w.apiservers {
@@ -231,11 +231,12 @@ func (w *world) judge(op Op, namespace, name string) {
 		return w.knownBad[a]
 	})
 	allGood := !slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool { return !w.knownGood[a] })
-	cleared := w.clearance.Clears(op, &user.DefaultInfo{Name: NodePrefix + "a"}, namespace, name)
+	_, cleared := w.clearance.Clears(op, &user.DefaultInfo{Name: NodePrefix + "a"}, namespace, name)
 	must := func(want bool, why string) {
 		w.judged[why]++
 		if cleared != want {
-			w.t.Fatalf("%v: %v is cleared: %t, though %s. The gateway says: %v", now.Sub(w.began), op, cleared, why, w.clearance.sum(op, w.clearance.files.Load()).fault())
+			sum, _ := w.clearance.sum(op, w.clearance.files.Load())
+			w.t.Fatalf("%v: %v is cleared: %t, though %s. The gateway says: %v", now.Sub(w.began), op, cleared, why, sum.fault())
 		}
 	}
 	switch {

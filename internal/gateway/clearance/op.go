@@ -3,6 +3,7 @@ package clearance
 import (
 	"crypto/rand"
 	"net/http"
+	"slices"
 	"strings"
 
 	admissionregistration "k8s.io/api/admissionregistration/v1"
@@ -11,6 +12,7 @@ import (
 	events "k8s.io/api/events/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apiserver/pkg/authentication/user"
+	"k8s.io/apiserver/pkg/authorization/authorizer"
 )
 
 // A Resource is one that the gateway can write, by its name in Kubernetes' API.
@@ -22,7 +24,8 @@ const (
 	Leases Resource = "leases"
 )
 
-func (r Resource) withGroup() schema.GroupResource {
+// WithGroup returns the resource as an EncryptionConfiguration names it.
+func (r Resource) WithGroup() schema.GroupResource {
 	if r == Leases {
 		return coordination.Resource(string(r))
 	}
@@ -65,6 +68,17 @@ func (o Op) Resource() Resource { return ops[o].resource }
 // API returns the resource as the op's path names it.
 func (o Op) API() schema.GroupResource {
 	return schema.GroupResource{Group: ops[o].group, Resource: string(o.Resource())}
+}
+
+// Attributes returns a node's request as an apiserver's audit policy sees it.
+func (o Op) Attributes(node user.Info, namespace, name string) authorizer.AttributesRecord {
+	groups := node.GetGroups()
+	if !slices.Contains(groups, user.AllAuthenticated) && !slices.Contains(groups, user.AllUnauthenticated) {
+		node = &user.DefaultInfo{Name: node.GetName(), UID: node.GetUID(), Groups: append(slices.Clip(groups), user.AllAuthenticated), Extra: node.GetExtra()}
+	}
+	return authorizer.AttributesRecord{
+		User: node, Verb: ops[o].verb, ResourceRequest: true, APIGroup: ops[o].group, APIVersion: "v1", Resource: string(o.Resource()), Namespace: namespace, Name: name,
+	}
 }
 
 // NodeNamed returns a user who has only the groups that every node has.

@@ -29,12 +29,13 @@ func APIServersOf(set *upstream.Set) (all []APIServer) {
 	return all
 }
 
-// A Store reads the keys in which apiservers keep a resource, such as namespaces. Its errors are those of package store.
+// A Store reads the keys in which apiservers keep a resource, such as namespaces. It decrypts what it can. Its errors are those of package store.
 type Store interface {
 	Changes(ctx context.Context, resource string, since int64) (store.Changes, error)
 	Revision(ctx context.Context, resource string) (int64, error)
 	// HasNamespaces reports whether any cluster keeps its namespaces here. One replica can answer that.
 	HasNamespaces(context.Context) (bool, error)
 	// APIServerLeases reads the Leases that apiservers keep for themselves, by their names.
+	// If the gateway encrypts Leases, those under another key, or under none, have no Value.
 	APIServerLeases(context.Context) (map[string]store.Copy, error)
 }

@@ -33,7 +33,7 @@ func review(ctx context.Context, server APIServer, resource string, question, an
 // only ever grant, so what they let this node do, they let every node do, in every namespace. One question thus stands for all the nodes'.
 //
 // RBAC names the binding by which it grants. The authorizers that go by an apiserver's own flags and files give no reason.
-func checkPermission(ctx context.Context, server APIServer, op Op) (byRole bool, _ error) {
+func checkPermission(ctx context.Context, server APIServer, op Op) (reason string, _ error) {
 	node, namespace, name := op.example()
 	asked := authorization.SubjectAccessReview{Spec: authorization.SubjectAccessReviewSpec{
 		User: node.GetName(), Groups: node.GetGroups(), ResourceAttributes: &authorization.ResourceAttributes{
@@ -42,9 +42,9 @@ func checkPermission(ctx context.Context, server APIServer, op Op) (byRole bool,
 	}}
 	err := review(ctx, server, "subjectaccessreviews", asked, &asked)
 	if err == nil && !asked.Status.Allowed {
-		return false, ObjectionError("it does not let every node " + op.String())
+		return "", ObjectionError("it does not let every node " + op.String())
 	}
-	return asked.Status.Reason != "", err
+	return asked.Status.Reason, err
 }
 
 // hasWebhook reports whether an apiserver may have an authorization webhook. Its metrics could only fail to name one.

@@ -29,7 +29,7 @@ const (
 	recountAfter               = 10 * time.Second // and twice as long each time
 	longestRecountAfter        = 10 * time.Minute
 
-	errAudits    = ObjectionError("it has an audit policy, and direct writes are never logged: if the nodes' Events and Leases need no audit, give the gateway --direct-unaudited")
+	errAudits    = ObjectionError("it has an audit policy, and the gateway has no audit log: name one in --audit-log-path or --audit-webhook-config-file, or if the nodes' Events and Leases need no audit, give the gateway --direct-unaudited")
 	errHasPolicy = ObjectionError("it has an audit policy: give the gateway a copy, in --audit-policy-file")
 	errMayLog    = ObjectionError("it seems to log these writes, unlike the gateway's --audit-policy-file: copy the policy that it runs with")
 	errMayAsk    = ObjectionError("it seems to ask a webhook before its Node authorizer, unlike the gateway's --authorization-mode")
@@ -88,7 +88,7 @@ func (i *inspector) keepCounting(ctx context.Context, found *plugins) {
 				}
 			}
 			files := i.files.Load()
-			if found.auditing && i.options.Unaudited && files.audit != nil && !files.auditsAsARule(op) {
+			if found.auditing && i.options.goesByItsCopy() && files.audit != nil && !files.auditsAsARule(op) {
 				i.testPolicy(ctx, scope{op: op})
 			}
 		}

@@ -25,7 +25,7 @@ func TestAWriteIsCanceledAtTheStoreBeforeItIsLost(t *testing.T) {
 			ctx, hangUp := context.WithCancel(t.Context())
 			defer hangUp()
 			d, outcome, began := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}, make(chan Outcome, 1), time.Now()
-			d.Write(ctx, Request{nil, target{clearance.CreateEvent, "shop", ""}, options{"application/json", "kubelet", true, timeout}},
+			d.Write(ctx, Request{target: target{clearance.CreateEvent, "shop", ""}, options: options{"application/json", "kubelet", true, timeout}},
 				[]byte(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e"},"involvedObject":{"namespace":"shop","name":"web"}}`),
 				func(o Outcome, _ apicall.Answer) { outcome <- o })
 			swap := <-swaps

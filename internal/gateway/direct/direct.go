@@ -1,19 +1,27 @@
 // Package direct writes nodes' Events and Leases to their shards as an apiserver would, and answers in its place.
 //
 // It answers only a write that is cleared, that package objects takes, and whose swap succeeds. Of the apiserver's errors it words only
-// a stale Lease's conflict and a missing Event's 404, after a linearizable read. It declines all else, which is then forwarded.
+// those in objects' refusals.go, after a linearizable read. It declines all else, which is then forwarded.
 // No write is applied twice: a request is declined or shed only while every swap
 // for it is known not to have been applied, and the first whose outcome is unknown ends it as Lost.
+//
+// audit.go logs a write as an apiserver would, and keys.go has what encryption adds.
 package direct
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/util/cache"
+
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/gateway/auditlog"
 	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/gateway/finder"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -27,6 +35,8 @@ type Options struct {
 	clearance.Settings
 	Cluster *topology.Cluster
 	Trust   *trust.Store // nil if the store has no TLS
+	// Encryption names a copy of the apiservers' configuration, or is clearance.None.
+	Encryption string
 }
 
 // A Writer is safe for concurrent use.
@@ -36,6 +46,10 @@ type Writer struct {
 	finder    *finder.Finder // nil unless it writes Events
 	tables    map[clearance.Resource]*table
 	unified   *store.Shard // the unified ports
+	keys      *encryption.Keyring
+	trials    trials
+	audit     *auditlog.Log
+	handBacks handBacks
 	// atomicSeries is the form that the last probe of events.k8s.io has seen. While the apiservers' releases differ, either is one that they store.
 	atomicSeries atomic.Bool
 }
@@ -51,8 +65,14 @@ type table struct {
 func (t *table) key(namespace, name string) string { return t.prefix + namespace + "/" + name }
 
 // Start returns a Writer that works until ctx ends. It remembers up to copyBytes of each resource's objects.
-func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
+// audit may be nil if it is given no writes, or o.Audits is false.
+func Start(ctx context.Context, o Options, apiservers *upstream.Set, audit *auditlog.Log, copyBytes int64, log *slog.Logger) (_ *Writer, err error) {
 	d := &Writer{tables: map[clearance.Resource]*table{}, unified: store.Open(ctx, o.Cluster.Endpoints(nil), o.Trust.ClientTLS(), log)}
+	d.audit, d.handBacks = audit, handBacks{cache.NewExpiring()}
+	d.keys, err = o.openKeys(ctx, log)
+	if err != nil {
+		return nil, fmt.Errorf("--encryption-provider-config: %w", err)
+	}
 	for _, resource := range o.Resources {
 		prefix := o.Cluster.EtcdPrefix + string(resource) + "/"
 		endpoints := o.Cluster.Endpoints(o.Cluster.Owner([]byte(prefix)))
@@ -68,10 +88,22 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, copyBytes i
 	d.bearers = clearance.FollowBearers(ctx, apiservers)
 	go o.Trust.Watch(ctx, log)
 	d.Clearance, err = clearance.Start(ctx, clearance.Options{
-		Settings: o.Settings, APIServers: clearance.APIServersOf(apiservers), Store: storedRules{d.unified, o.Cluster.EtcdPrefix},
+		Settings: o.Settings, APIServers: clearance.APIServersOf(apiservers), Store: storedRules{d.unified, o.Cluster.EtcdPrefix, d.keys},
+		Keys:  d.keys,
 		Probe: d.probe, ProbeAsNode: d.probeAsNode, Refusal: d.refusal, Log: log,
 	})
 	return d, err
+}
+
+func (o Options) openKeys(ctx context.Context, log *slog.Logger) (*encryption.Keyring, error) {
+	if o.Encryption == clearance.None {
+		return nil, nil
+	}
+	var resources []schema.GroupResource
+	for _, resource := range o.Resources {
+		resources = append(resources, resource.WithGroup())
+	}
+	return encryption.Open(ctx, o.Encryption, resources, log)
 }
 
 func (d *Writer) refusal(resource clearance.Resource) error {
@@ -107,26 +139,34 @@ type Request struct {
 	node *identity.User
 	target
 	options
+	origin auditlog.Origin
+	terms  clearance.Terms // on which it was last cleared
 }
 
-// Takes never waits. A nil Writer takes none.
-func (d *Writer) Takes(caller identity.Caller, method, path, query string, fields []h2.Field) (r Request, ok bool) {
+// Takes never waits. A nil Writer takes none. It fills in the origin's headers.
+func (d *Writer) Takes(caller identity.Caller, method string, origin auditlog.Origin, fields []h2.Field) (r Request, ok bool) {
 	if d == nil {
 		return r, false
 	}
 	if caller.Node { // at any call, so that its token is known before a flood begins
 		r.node = d.bearers.Node(caller)
 	}
-	if r.target, ok = targetOf(method, path); !ok || !r.readHeaders(fields) || !r.readQuery(query) || !d.Clearance.InForce(r.op) {
+	if r.target, ok = targetOf(method, origin.Path); !ok || !r.readHeaders(fields) || !r.readQuery(origin.Query) || !d.Clearance.InForce(r.op) {
 		return r, false
 	}
 	if !caller.Node {
 		r.node = d.bearers.Node(caller)
 	}
-	return r, r.node != nil && r.openTo(r.node.GetName()) && d.Clears(r)
+	if d.audit != nil {
+		r.origin = origin
+		r.origin.UserAgent, r.origin.ForwardedFor, r.origin.RealIP = h2.Value(fields, "user-agent"), h2.Value(fields, "x-forwarded-for"), h2.Value(fields, "x-real-ip")
+	}
+	ok = r.node != nil && r.openTo(r.node.GetName()) && d.Clears(&r)
+	return r, ok
 }
 
-// Clears reports whether a request that was taken may be served now.
-func (d *Writer) Clears(r Request) bool {
-	return time.Now().Before(r.node.Until) && d.Clearance.Clears(r.op, r.node, r.namespace, r.name)
+// Clears reports whether a request that was taken may be served now, and notes on which terms.
+func (d *Writer) Clears(r *Request) (cleared bool) {
+	r.terms, cleared = d.Clearance.Clears(r.op, r.node, r.namespace, r.name)
+	return cleared && time.Now().Before(r.node.Until)
 }

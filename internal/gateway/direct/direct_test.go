@@ -56,7 +56,7 @@ func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 			events.copies.put("shop/e", store.Copy{Value: bytes.Clone(created.Value), Revision: 1})
 			d := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}
 			outcome, answer := make(chan Outcome, 1), ""
-			d.Write(t.Context(), Request{nil, target{clearance.PatchEvent, "shop", "e"}, options{"application/merge-patch+json", "kubelet", true, 0}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
+			d.Write(t.Context(), Request{target: target{clearance.PatchEvent, "shop", "e"}, options: options{"application/merge-patch+json", "kubelet", true, 0}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
 				answer = string(a.Body)
 				outcome <- o
 			})

@@ -119,26 +119,43 @@ func (o *options) readHeaders(fields []h2.Field) bool {
 
 var answers = sync.Pool{New: func() any { return new(apicall.Answer) }}
 
+func (w *write) successCode() int {
+	if w.op.Creates() {
+		return http.StatusCreated
+	}
+	return http.StatusOK
+}
+
 func (w *write) reply(revision int64) {
+	if w.record == nil {
+		w.sendObject(revision)
+		return
+	}
+	response := func(omitManagedFields bool) []byte { return w.result.Reply(revision).JSON(omitManagedFields) }
+	w.afterRecords(metav1.Status{Code: int32(w.successCode())}, response, func() { w.sendObject(revision) })
+}
+
+func (w *write) sendObject(revision int64) {
 	a := answers.Get().(*apicall.Answer)
 	defer answers.Put(a)
-	if a.Status = http.StatusOK; w.op.Creates() {
-		a.Status = http.StatusCreated
-	}
+	a.Status = w.successCode()
 	a.Body = w.result.AppendReply(a.Body[:0], revision, w.json)
 	w.table.copies.put(w.key, store.Copy{Value: w.result.Value, Revision: revision}) // whoever takes it may overwrite it
-	w.answer(a)
+	w.describe(a)
+	w.send(Answered, *a)
 }
 
 func (w *write) refuse(refusal *apierrors.StatusError) {
-	w.answer(&apicall.Answer{Status: int(refusal.ErrStatus.Code), Body: objects.AppendRefusal(nil, refusal, w.json)})
+	a := apicall.Answer{Status: int(refusal.ErrStatus.Code), Body: objects.AppendRefusal(nil, refusal, w.json)}
+	w.describe(&a)
+	w.fail(Answered, refusal, a)
 }
 
-func (w *write) answer(a *apicall.Answer) {
+// describe gives an answer the headers for its body.
+func (w *write) describe(a *apicall.Answer) {
 	contentType := runtime.ContentTypeProtobuf
 	if w.json {
 		contentType = runtime.ContentTypeJSON
 	}
 	a.Fields = append(a.Fields[:0], h2.Field{Name: "content-type", Value: contentType}, apicall.NoCache, h2.Field{Name: "content-length", Value: strconv.Itoa(len(a.Body))})
-	w.done(Answered, *a)
 }

@@ -25,8 +25,11 @@ const dryRun = "?dryRun=" + metav1.DryRunAll
 //
 // It makes the most doubtful writes that the gateway takes. The node does not exist, and its Events have every field, long texts,
 // and the names of other nodes and their pods. The apiserver must store them as the gateway would, and refuse what the gateway refuses.
-func (d *Writer) probeAsNode(ctx context.Context, server clearance.APIServer, api schema.GroupResource) (err error) {
-	p := d.newProbe(server, api)
+func (d *Writer) probeAsNode(ctx context.Context, server clearance.APIServer, api schema.GroupResource) error {
+	p, err := d.newProbe(server, api)
+	if err != nil {
+		return err
+	}
 	p.node = clearance.NodeNamed(p.name)
 	if api.Group == coordination.GroupName {
 		p.namespace = core.NamespaceNodeLease

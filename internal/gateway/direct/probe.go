@@ -21,6 +21,7 @@ import (
 	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/gateway/objects"
 	"example.com/keyspace.git/internal/gateway/store"
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -33,27 +34,36 @@ const (
 )
 
 // A probe has an apiserver write an object of its own, and compares what reaches the store with what the gateway would have
-// put there, byte for byte. That finds another store, prefix or encoding, encryption, and any change that is made to every object.
+// put there, byte for byte. That finds another store, prefix, encoding or key, and any change that is made to every object.
 type probe struct {
 	server          clearance.APIServer
 	node            user.Info // who writes, or nil for the gateway's own user
 	table           *table
 	api             schema.GroupResource
 	namespace, name string
+	key             *encryption.Key
 
-	stored       store.Copy
+	stored       store.Copy // decrypted
+	storedBytes  []byte     // as they are
 	ttlLease     int64
 	atomicSeries bool // is the form in which the last write was stored
 }
 
-func (d *Writer) newProbe(server clearance.APIServer, api schema.GroupResource) *probe {
-	return &probe{server: server, table: d.tables[clearance.Resource(api.Resource)], api: api, namespace: probeNamespace, name: madeUpName()}
+func (d *Writer) newProbe(server clearance.APIServer, api schema.GroupResource) (*probe, error) {
+	resource := clearance.Resource(api.Resource)
+	key, err := d.keys.Key(resource.WithGroup())
+	return &probe{server: server, table: d.tables[resource], api: api, namespace: probeNamespace, name: madeUpName(), key: key}, err
 }
+
+func (p *probe) storeKey() string { return p.table.key(p.namespace, p.name) }
 
 func madeUpName() string { return "keyspace-gateway-" + strings.ToLower(rand.Text()) }
 
-func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api schema.GroupResource) (err error) {
-	p := d.newProbe(server, api)
+func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api schema.GroupResource) error {
+	p, err := d.newProbe(server, api)
+	if err != nil {
+		return err
+	}
 	defer p.cleanUp(ctx, nil)
 	switch api.Group {
 	case coordination.GroupName:
@@ -69,7 +79,11 @@ func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api sche
 	if err != nil {
 		return fmt.Errorf("probe how it stores %s: %w", api, err)
 	}
-	return d.learnTTL(p.table.shard, p.ttlLease)
+	err = d.learnTTL(p.table.shard, p.ttlLease)
+	if err != nil {
+		return err
+	}
+	return d.trials.ensure(ctx, p)
 }
 
 // learnTTL has a shard's writes live as long as one that an apiserver has made, which follows from its --event-ttl.
@@ -172,10 +186,14 @@ func (p *probe) lease(ctx context.Context) (*coordination.Lease, error) {
 func (p *probe) send(ctx context.Context, method string, content, answer any) (body []byte, err error) {
 	body, err = p.ask(ctx, p.node, method, "", content, answer)
 	if err == nil {
-		p.stored, p.ttlLease, err = p.table.shard.Get(p.table.key(p.namespace, p.name))
+		p.stored, p.ttlLease, err = p.table.shard.Get(p.storeKey())
 	}
 	if err == nil && p.stored.Revision == 0 {
 		err = clearance.ObjectionError("it does not keep them in this store, under " + p.table.prefix)
+	}
+	if err == nil {
+		p.storedBytes = p.stored.Value
+		p.stored.Value, err = p.decryptAsOwn(ctx, p.storedBytes)
 	}
 	return body, err
 }
@@ -187,7 +205,7 @@ func (p *probe) compare(ctx context.Context, op clearance.Op, method string, con
 	if err != nil {
 		return err
 	}
-	const differs = clearance.ObjectionError("it stores other bytes than the gateway would, as it does if it encrypts or changes them")
+	const differs = clearance.ObjectionError("it stores other bytes than the gateway would, as it does if it changes them or has another --storage-media-type")
 	if len(theirs.ManagedFields) != 1 || theirs.ManagedFields[0].Time == nil {
 		return differs
 	}

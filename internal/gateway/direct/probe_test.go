@@ -56,7 +56,7 @@ func TestSeriesAreWrittenInTheFormThatWasLastProbed(t *testing.T) {
 		if err != nil {
 			t.Fatalf("with atomic series %t: %v", apiserver.atomicSeries, err)
 		}
-		request := Request{nil, target{clearance.PatchSeries, probeNamespace, apiserver.name}, options{"application/merge-patch+json", upstream.UserAgent, true, 0}}
+		request := Request{target: target{clearance.PatchSeries, probeNamespace, apiserver.name}, options: options{"application/merge-patch+json", upstream.UserAgent, true, 0}}
 		answers := make(chan []byte, 1)
 		d.Write(t.Context(), request, []byte(`{"series":{"count":3,"lastObservedTime":"2027-01-08T10:00:00.000000Z"}}`), func(_ Outcome, a apicall.Answer) {
 			answers <- bytes.Clone(a.Body)

@@ -23,7 +23,7 @@ func TestAShardsRefusalStandsUntilAWriteIsStored(t *testing.T) {
 	router.Unary(pb.KV_Range_FullMethodName, func(call *rpc.Call) { call.Reply(etcdwire.AppendHeader(nil, 1, 1, 9, 1)) })
 	events := &table{shard: connect(t, router)}
 	d, outcome := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}, make(chan Outcome, 1)
-	d.Write(t.Context(), Request{nil, target{clearance.CreateEvent, "shop", ""}, options{"application/json", "kubelet", true, 0}},
+	d.Write(t.Context(), Request{target: target{clearance.CreateEvent, "shop", ""}, options: options{"application/json", "kubelet", true, 0}},
 		[]byte(`{"apiVersion":"v1","kind":"Event","metadata":{"name":"e"},"involvedObject":{"namespace":"shop","name":"web"}}`),
 		func(o Outcome, _ apicall.Answer) { outcome <- o })
 	if got, err := <-outcome, d.refusal(clearance.Events); got != Declined || !errors.Is(err, store.ErrDenied) {

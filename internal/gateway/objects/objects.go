@@ -2,7 +2,7 @@
 //
 // Each function takes only the plain shapes that kubelets send, for which the apiserver's defaults, validation and tracking of
 // fields come to a few known steps. It declines all else, including whatever the apiserver would warn of, leave unwritten or refuse,
-// but for the two refusals in refusals.go. The caller then forwards the request. Nothing here authorizes or admits a write.
+// but for the refusals in refusals.go. The caller then forwards the request. Nothing here authorizes or admits a write.
 package objects
 
 import (

@@ -6,13 +6,14 @@ import (
 	"strconv"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/apimachinery/pkg/api/validate/content"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 )
 
-// A kubelet meets these two refusals in ordinary use, and needs them to go on. Each must be given the store's present state.
+// A kubelet meets these refusals in ordinary use, and needs them to go on. Each must be given the store's present state.
 
 var errModified = errors.New("the object has been modified; please apply your changes to the latest version and try again")
 
@@ -41,6 +42,17 @@ func MissingEvent(r Request, api schema.GroupResource) *apierrors.StatusError {
 		return nil
 	}
 	return apierrors.NewNotFound(api, r.Name)
+}
+
+// ExistingEvent returns the refusal of a create that was taken, and whose name a stored Event has, or nil.
+// A kubelet sends that after it has lost an answer. With a generated name, an apiserver would try another.
+func ExistingEvent(r Request, api schema.GroupResource, stored []byte) *apierrors.StatusError {
+	var old corev1.Event
+	sent, ok := Sent(r, api)
+	if !ok || sent.Meta().GetName() == "" || !decodeProtobuf(stored, eventKind, &old) || old.DeletionTimestamp != nil {
+		return nil
+	}
+	return apierrors.NewAlreadyExists(api, sent.Meta().GetName())
 }
 
 // AppendRefusal appends the body of the answer to a request that was refused.
