@@ -38,6 +38,8 @@ func drillCommand() *cobra.Command {
 	addRolloutFlags(cmd, &o.Rollout, o.fault)
 	flags.BoolVar(&o.Load.Tokens, "tokens", false, "give the nodes tokens in place of certificates")
 	addServerFlags(cmd, &o.Plane.Flags)
+	flags.StringVar(&o.Plane.Audit, "audit", "", fmt.Sprint("log all the nodes' requests to files, at a level out of ", plane.AuditLevels))
+	flags.StringVar(&o.Plane.Encrypt, "encrypt", "", fmt.Sprint("encrypt Events and Leases, with a provider out of ", plane.EncryptionProviders))
 	flags.IntVar(&o.Plane.Gateways, "gateways", 1, "how many gateways to run; with 0, nodes connect to the apiservers")
 	flags.IntVar(&o.Plane.APIServers, "apiservers", 1, "how many apiservers to run")
 	addKeyspaceFlag(cmd, &o.Plane.Keyspace)

@@ -97,7 +97,7 @@ var mayImport = map[string]string{
 	"migrate":     "adminapi livecopy",
 	"tenants":     "adminapi purge traffic",
 	"drill":       "host purge rpc",
-	"kubelets":    "drill",
+	"kubelets":    "drill mockkms",
 
 	// The gateway, which is a program of its own.
 	"gatewaycerts": "trust",

@@ -94,7 +94,10 @@ func describeBody(body *runtime.Unknown) string {
 	if body == nil {
 		return "none"
 	}
-	object := decoded(body.Raw)
+	object, partial := decoded(body.Raw), new(metav1.PartialObjectMetadata)
+	if json.Unmarshal(body.Raw, partial) == nil && partial.Kind == "PartialObjectMetadata" {
+		object = partial
+	}
 	if object == nil { // as a patch is
 		return string(body.Raw)
 	}

@@ -28,7 +28,7 @@ func (k *Kit) apiserverCommand(at Address, storeFlags []string) []string {
 		"--authorization-mode=Node,RBAC", "--enable-admission-plugins=NodeRestriction",
 		// The controller manager would take minutes to lift the taint that this gives each new node.
 		"--disable-admission-plugins=TaintNodesByCondition",
-	}, k.servingFlags(), storeFlags, k.APIServerFlags)
+	}, k.servingFlags(), storeFlags, k.secureFlags(at), k.APIServerFlags)
 }
 
 // gatewayCommand takes the flags by which direct writes would find the store.
@@ -44,7 +44,7 @@ func (k *Kit) gatewayCommand(program string, at Address, storeFlags ...string) [
 		"--client-ca-file", k.authority.file, "--proxy-client-cert-file", proxy.cert, "--proxy-client-key-file", proxy.key,
 	}
 	if k.Direct != "" {
-		argv = slices.Concat(argv, []string{"--direct", k.Direct, "--audit-policy-file", "none", "--encryption-provider-config", "none"}, storeFlags)
+		argv = slices.Concat(argv, []string{"--direct", k.Direct, "--audit-policy-file", "none", "--encryption-provider-config", "none"}, k.secureFlags(at), storeFlags)
 		for _, host := range k.reservedHosts() {
 			argv = append(argv, "--reserved-apiserver-hosts", host)
 		}

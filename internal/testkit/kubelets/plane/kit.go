@@ -93,6 +93,8 @@ type Kit struct {
 	authority  *authority
 	leaseStore storeAccess
 	tokens     map[string]string // by node
+
+	auditPolicy, encryption string // files, or ""
 }
 
 func newKit(servers Servers, dir string) (_ *Kit, err error) {

@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/mockkms"
 )
 
 const loopback = "127.0.0.1"
@@ -26,6 +27,8 @@ type Options struct {
 	Etcd        string // if set, the program of three etcd clusters that run in Keyspace's place
 	Gateway     string // the gateway's program
 	Flags
+	// Audit is the level at which the nodes' requests are logged, and Encrypt the provider for Events and Leases. Each may be "".
+	Audit, Encrypt string
 
 	APIServers, Gateways          int
 	Pods                          bool  // there will be some
@@ -44,6 +47,7 @@ type Plane struct {
 	processes   processes
 	nextPort    int
 	ports       io.Closer
+	kms         *mockkms.Plugin // or nil
 	recorder    record.Recorder
 	keeping     sync.WaitGroup
 	stopKeeping context.CancelFunc
@@ -65,7 +69,7 @@ func Start(ctx context.Context, o Options, dir string) (_ *Plane, err error) {
 	}
 	storeFlags, err := p.startStore(ctx)
 	if err == nil {
-		err = p.issueTokens(o.NodesWithTokens)
+		err = errors.Join(p.issueTokens(o.NodesWithTokens), p.secure())
 	}
 	if err == nil {
 		p.leaseStore = leaseAccess(storeFlags)
@@ -105,6 +109,9 @@ func (p *Plane) Stop() error {
 	p.stopKeeping()
 	p.keeping.Wait()
 	p.processes.stop()
+	if p.kms != nil {
+		p.kms.Close()
+	}
 	if p.options.Etcd != "" {
 		return p.ports.Close()
 	}
