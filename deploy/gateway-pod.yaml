@@ -49,5 +49,7 @@ spec:
         periodSeconds: 1
       volumeMounts:
         - {name: files, mountPath: /etc/keyspace-gateway, readOnly: true}
+        - {name: audit, mountPath: /var/log/keyspace-gateway}
   volumes:
     - {name: files, hostPath: {path: /etc/keyspace-gateway, type: Directory}}
+    - {name: audit, hostPath: {path: /var/log/keyspace-gateway, type: DirectoryOrCreate}}

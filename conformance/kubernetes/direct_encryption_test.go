@@ -46,7 +46,7 @@ func startSecureTest(t *testing.T) *secureTest {
 	needKubectl(t)
 	t.Parallel()
 	store := harness.Start(t, harness.Options{})
-	dir, err := os.MkdirTemp("", "kms") // since a socket's path must be short
+	dir, err := os.MkdirTemp("", "kms") //nolint:usetesting // a socket's path must be short
 	must(t, err)
 	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
 	s := &secureTest{dir: dir}

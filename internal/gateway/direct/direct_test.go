@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,13 +56,14 @@ func TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded(t *testing.T) {
 			events := &table{shard: connect(t, router), copies: newCopies(1 << 20)}
 			events.copies.put("shop/e", store.Copy{Value: bytes.Clone(created.Value), Revision: 1})
 			d := &Writer{tables: map[clearance.Resource]*table{clearance.Events: events}}
-			outcome, answer := make(chan Outcome, 1), ""
+			outcome, code, answer := make(chan Outcome, 1), 0, ""
 			d.Write(t.Context(), Request{target: target{clearance.PatchEvent, "shop", "e"}, options: options{"application/merge-patch+json", "kubelet", true, 0}}, []byte(`{"count":2}`), func(o Outcome, a apicall.Answer) {
-				answer = string(a.Body)
+				code, answer = a.Status, string(a.Body)
 				outcome <- o
 			})
-			if got := <-outcome; got != c.want || swaps.Load() != c.swaps || (answer != "") != (got == Answered) {
-				t.Errorf("the outcome is %d after %d swaps, with the answer %q", got, swaps.Load(), answer)
+			got, codes := <-outcome, map[Outcome]int{Answered: http.StatusOK, Shed: http.StatusTooManyRequests, Lost: http.StatusGatewayTimeout}
+			if got != c.want || swaps.Load() != c.swaps || code != codes[got] || strings.Contains(answer, `"count":2`) != (got == Answered) {
+				t.Errorf("the outcome is %d after %d swaps, with the answer %d %q", got, swaps.Load(), code, answer)
 			}
 		})
 	}

@@ -49,7 +49,7 @@ func must[T any](v T, err error) T {
 }
 
 func newRig(t testing.TB) *rig {
-	dir := must(os.MkdirTemp("", "kms")) // since a socket's path must be short
+	dir := must(os.MkdirTemp("", "kms")) //nolint:usetesting // a socket's path must be short
 	socket := filepath.Join(dir, "socket")
 	r := &rig{t: t, path: filepath.Join(dir, "file"), plugin: must(mockkms.Serve(socket))}
 	r.kms = fmt.Sprintf("{kms: {apiVersion: v2, name: %s, endpoint: 'unix://%s'}}", filepath.Base(dir), socket)
