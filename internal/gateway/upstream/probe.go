@@ -25,6 +25,8 @@ const (
 	// Each check costs an apiserver over a millisecond, for every gateway. So one that is well is asked half as often,
 	// and is given a head start for all its checks before it is asked for its own alone.
 	wellProbeEvery, headStart = 2 * probeEvery, 50 * time.Millisecond
+	// An apiserver's own checks wait for nothing. If they take this long, it is short of CPU, and a timeout of the others says nothing of the store.
+	slowOwnChecks = probeTimeout / 10
 	// An apiserver's belief in the gateway is checked when its health or the credentials change, and this often.
 	beliefEvery   = 10 * time.Second
 	beliefTimeout = 3 * time.Second
@@ -48,6 +50,8 @@ var ownChecks = func() string {
 
 // probeUser has no rights but those of everybody.
 var probeUser = &user.DefaultInfo{Name: "keyspace-gateway:probe", Groups: []string{"keyspace-gateway:probes"}}
+
+var errBusy = errors.New("it is too slow to answer its readiness checks, or sheds them")
 
 var errDisbelief = errors.New("it does not take the gateway for a front proxy: compare its --requestheader flags with those of `keyspace kube-flags --gateway-ca`")
 
@@ -82,6 +86,8 @@ func (p *prober) report(err error) {
 	case text == p.reported:
 	case err == nil:
 		p.log.Info("the apiserver is ready")
+	case errors.Is(err, errBusy):
+		p.log.Warn("the apiserver is busy", "error", err)
 	default:
 		p.log.Warn("the apiserver is not ready", "error", err)
 	}
@@ -120,11 +126,12 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 		defer cancel()
 		return ask(t.own, p.server.request(ctx, http.MethodGet, path, ""), nil)
 	}
+	var allStatus int
 	var allErr error
 	all := make(chan struct{})
 	go func() {
 		defer close(all)
-		_, allErr = check(allChecks)
+		allStatus, allErr = check(allChecks)
 	}()
 	select {
 	case <-all:
@@ -133,7 +140,10 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 		}
 	case <-time.After(headStart):
 	}
-	switch status, err := check(ownChecks); {
+	began := time.Now()
+	status, err := check(ownChecks)
+	ownTook := time.Since(began)
+	switch {
 	case status == 0:
 		return silent, err
 	case err != nil:
@@ -141,9 +151,17 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 	}
 	<-all
 	if allErr != nil {
-		return storeInDoubt, fmt.Errorf("its checks of the store or a KMS: %w", allErr)
+		return storeInDoubt, whyInDoubt(allStatus, allErr, ownTook)
 	}
 	return ready, nil
+}
+
+// whyInDoubt takes the failure of all an apiserver's checks, whose status is 0 if there was no answer, and the time in which its own checks passed.
+func whyInDoubt(status int, err error, ownTook time.Duration) error {
+	if status == 0 && ownTook > slowOwnChecks || status == http.StatusTooManyRequests {
+		return errBusy
+	}
+	return fmt.Errorf("its checks of the store or a KMS: %w", err)
 }
 
 // belief asks the apiserver whom it takes a made-up user for, and which headers it would believe.
