@@ -117,7 +117,7 @@ var mayImport = map[string]string{
 	"clearance":    "encryption store upstream",
 	"objects":      "",
 	"store":        "debt etcdwire pause rpc",
-	"finder":       "objects store upstream",
+	"finder":       "encryption objects store upstream",
 	"auditlog":     "",
 	"direct":       "auditlog clearance finder topology",
 	"balance":      "",

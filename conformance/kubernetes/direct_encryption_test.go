@@ -36,6 +36,7 @@ func TestDirectIsAuditedAndEncrypted(t *testing.T) {
 	s := startSecureTest(t)
 	t.Run("AKMSOutage", s.aKMSOutage)
 	t.Run("SameAsAnAPIServer", s.sameAsAnAPIServer)
+	t.Run("ListsOfOneObjectsEvents", s.listsOfOneObjectsEvents)
 	t.Run("RecordsOfATokensUser", s.recordsOfATokensUser)
 	t.Run("AWriteThatIsBegunAndDeclined", s.aWriteThatIsBegunAndDeclined)
 	t.Run("AFullLog", s.aFullLog)

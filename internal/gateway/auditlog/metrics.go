@@ -5,10 +5,10 @@ import (
 	"k8s.io/component-base/metrics/legacyregistry"
 )
 
-// Register adds the log's metrics to a registry.
+// Register adds the log's metrics to a registry. Those of a nil Log stay at 0.
 func (l *Log) Register(registry prometheus.Registerer) {
 	if l == nil {
-		return
+		l = new(Log)
 	}
 	registry.MustRegister(
 		prometheus.NewCounterFunc(prometheus.CounterOpts{

@@ -81,7 +81,7 @@ func Start(ctx context.Context, o Options, apiservers *upstream.Set, audit *audi
 		}
 		t := &table{prefix: prefix, shard: store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), copies: newCopies(copyBytes)}
 		if resource == clearance.Events { // on connections of its own, so that no write waits behind a scan
-			d.finder = finder.New(store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), prefix, apiservers)
+			d.finder = finder.New(store.Open(ctx, endpoints, o.Trust.ClientTLS(), log), d.eventsKey, prefix, apiservers)
 		}
 		d.tables[resource] = t
 	}
@@ -104,6 +104,11 @@ func (o Options) openKeys(ctx context.Context, log *slog.Logger) (*encryption.Ke
 		resources = append(resources, resource.WithGroup())
 	}
 	return encryption.Open(ctx, o.Encryption, resources, log)
+}
+
+func (d *Writer) eventsKey() *encryption.Key {
+	key, _ := d.keys.Key(clearance.Events.WithGroup()) // or nil
+	return key
 }
 
 func (d *Writer) refusal(resource clearance.Resource) error {

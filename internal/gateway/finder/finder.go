@@ -20,6 +20,7 @@ import (
 	"k8s.io/apimachinery/pkg/util/cache"
 	"k8s.io/apiserver/pkg/storage"
 
+	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/objects"
 	"example.com/keyspace.git/internal/gateway/store"
@@ -38,15 +39,16 @@ var errForbidden = errors.New("the caller may not list the Events")
 // A Finder is safe for concurrent use.
 type Finder struct {
 	shard      *store.Shard
+	key        func() *encryption.Key
 	prefix     string
 	apiservers *upstream.Set
 	scans      chan struct{}
 	ends       *cache.LRUExpireCache // the span of each search that is known to find nothing
 }
 
-// New returns a Finder for the Events under a prefix of a shard.
-func New(shard *store.Shard, prefix string, apiservers *upstream.Set) *Finder {
-	return &Finder{shard, prefix, apiservers, make(chan struct{}, mostScans), cache.NewLRUExpireCache(mostEnds)}
+// New returns a Finder for the Events under a prefix of a shard. key returns their present one, or nil.
+func New(shard *store.Shard, key func() *encryption.Key, prefix string, apiservers *upstream.Set) *Finder {
+	return &Finder{shard, key, prefix, apiservers, make(chan struct{}, mostScans), cache.NewLRUExpireCache(mostEnds)}
 }
 
 // A search is for one page of a list.
@@ -128,8 +130,9 @@ func (f *Finder) find(ctx context.Context, caller identity.Caller, s search, may
 func (f *Finder) scan(ctx context.Context, s search, mayMatch func([]byte) bool) (found span, err error) {
 	var lastMatch string
 	var last []byte
+	reader := decrypter{key: f.key()}
 	found.revision, err = f.shard.Scan(ctx, s.prefix, s.from, s.revision, func(key, value []byte) bool {
-		if last = append(last[:0], key...); mayMatch(value) {
+		if last = append(last[:0], key...); mayMatch(reader.plain(ctx, key, value)) {
 			lastMatch = string(key)
 			found.from, found.count = cmp.Or(found.from, lastMatch), found.count+1
 		}
@@ -145,4 +148,20 @@ func (f *Finder) scan(ctx context.Context, s search, mayMatch func([]byte) bool)
 	s.from, s.revision = lastMatch+"\x00", found.revision // as the apiserver's token will say
 	f.ends.Add(s, end, patience)
 	return found, nil
+}
+
+// A decrypter serves one scan. After a failure it tries no more, since each could cost a call of the KMS plugin or a line in the log.
+type decrypter struct{ key *encryption.Key }
+
+// plain returns a value that it does not decrypt as it is. Such a value may match anything.
+func (d *decrypter) plain(ctx context.Context, storeKey, stored []byte) []byte {
+	if d.key == nil {
+		return stored
+	}
+	plain, err := d.key.Decrypt(ctx, string(storeKey), stored)
+	if err != nil {
+		d.key = nil
+		return stored
+	}
+	return plain
 }
