@@ -243,8 +243,12 @@ func (f *framed) passAnswer(data []byte, last bool) {
 
 // flushStream leaves an answer that cannot be a stream to go in one write, at its end.
 func (f *framed) flushStream(last bool) {
-	if (f.Kind == apicall.Watch || f.Kind == apicall.Other) && !last {
+	switch {
+	case last:
+	case f.Kind == apicall.Watch:
 		f.stream.Flush()
+	case f.Kind == apicall.Other: // which mostly ends at once
+		f.stream.FlushSoon()
 	}
 }
 

@@ -51,9 +51,13 @@ func (f *framed) servedCaller(read served.Read) served.Caller {
 func (t *takeover) Began(status int, fields []h2.Field, last bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.request.Began(status, fields, last)
 	encoding, accepted := acceptedEncoding(status, fields)
-	if !accepted || last || h2.Value(fields, "content-encoding") != "" {
+	accepted = accepted && !last && h2.Value(fields, "content-encoding") == ""
+	if accepted && t.read.Gzipped() && t.resumeLocked(encoding, fields) {
+		return
+	}
+	t.request.Began(status, fields, last)
+	if !accepted {
 		return
 	}
 	t.feed, t.splitter.Encoding, t.initial = t.request.served.Feed(t.read, encoding), encoding, t.read.InitialEvents
@@ -61,6 +65,17 @@ func (t *takeover) Began(status int, fields []h2.Field, last bool) {
 		t.reached = t.read.Version
 	}
 	t.tryLocked(firstRetry)
+}
+
+// resumeLocked has the feed send even the head. Only then can the watch be gzipped, since the relay's events are not.
+func (t *takeover) resumeLocked(encoding watchstream.Encoding, head []h2.Field) bool {
+	f := t.request
+	if !f.served.Feed(t.read, encoding).Resume(f.servedCaller(t.read), head) {
+		return false
+	}
+	f.forwarded(http.StatusOK, f.relay.Load().Server, f.sent)
+	t.endRelayLocked()
+	return true
 }
 
 func (t *takeover) Received(data []byte, last bool) {

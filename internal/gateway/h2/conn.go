@@ -58,6 +58,7 @@ type Conn struct {
 	leaving, lingering bool // GOAWAY has been sent, and the last answer
 	due, arrivals      []notice
 	holding            atomic.Bool // a Refusal
+	flushDue           atomic.Bool // by FlushSoon
 
 	watchdog *time.Timer
 	watched  progress // at its last look

@@ -403,3 +403,13 @@ func TestNoFramesLeaveAnythingBehind(t *testing.T) {
 		s.await(0)
 	})
 }
+
+func TestCommonNamesAreSentByTheirPlaces(t *testing.T) {
+	for name := range staticNames {
+		block := appendText(appendName(nil, name), "a")
+		fields, err := hpack.NewDecoder(0, nil).DecodeFull(block)
+		if err != nil || len(block) > 4 || len(fields) != 1 || fields[0].Name != name || fields[0].Value != "a" {
+			t.Errorf("%s is sent as %x, and read as %v, %v", name, block, fields, err)
+		}
+	}
+}

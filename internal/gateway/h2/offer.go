@@ -1,6 +1,12 @@
 package h2
 
-import "example.com/keyspace.git/internal/gateway/poll"
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/poll"
+)
+
+const flushDelay = 50 * time.Millisecond
 
 // Hand gives the rest of an answer to another taker, which gets no Arrived. The present one is released.
 // It reports false, and changes nothing, if the stream has ended or still holds bytes that Write was given.
@@ -28,6 +34,17 @@ func (s *Stream) Offer(data []byte) (taken int) {
 	rest := c.sendLocked(s.id, &s.credit, data, false)
 	s.offering = len(rest) > 0
 	return len(data) - len(rest)
+}
+
+// FlushSoon is Flush for bytes that can wait flushDelay, and so share a packet with whatever else the connection sends.
+func (s *Stream) FlushSoon() {
+	c := s.conn
+	if !c.flushDue.Swap(true) {
+		time.AfterFunc(flushDelay, func() {
+			c.flushDue.Store(false)
+			s.Flush()
+		})
+	}
 }
 
 // Socket returns that of the stream's connection.

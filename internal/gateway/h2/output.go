@@ -59,15 +59,21 @@ func (o *output) data(id uint32, data []byte, last bool) {
 	}
 }
 
-// headers writes each field out in full, so a connection needs no table for them.
+// staticNames has the places of common names in the static table of RFC 7541.
+var staticNames = map[string]byte{
+	":authority": 1, ":method": 2, ":path": 4, ":scheme": 6, ":status": 8, "accept-encoding": 16, "accept": 19, "authorization": 23,
+	"cache-control": 24, "content-encoding": 26, "content-length": 28, "content-type": 31, "date": 33, "retry-after": 53, "user-agent": 58, "vary": 59,
+}
+
+// headers writes each value out in full, so a connection needs no table of its own.
 func (o *output) headers(id uint32, last bool, lists ...[]Field) {
-	const emptyTable, literal = 0x20, 0 // saying the first obeys any limit that the peer has set
+	const emptyTable = 0x20 // saying so obeys any limit that the peer has set
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	*buffer = append((*buffer)[:0], emptyTable)
 	for _, fields := range lists {
 		for _, field := range fields {
-			*buffer = appendText(appendText(append(*buffer, literal), field.Name), field.Value)
+			*buffer = appendText(appendName(*buffer, field.Name), field.Value)
 		}
 	}
 	kind, flags := http2.FrameHeaders, flagIf(last, http2.FlagHeadersEndStream)
@@ -75,6 +81,19 @@ func (o *output) headers(id uint32, last bool, lists ...[]Field) {
 		n := min(len(block), frameBytes)
 		o.frame(kind, flags|flagIf(n == len(block), http2.FlagHeadersEndHeaders), id, block[:n])
 		block = block[n:]
+	}
+}
+
+// appendName begins a field that is not to be indexed.
+func appendName(b []byte, name string) []byte {
+	const longer = 15
+	switch place := staticNames[name]; {
+	case place == 0:
+		return appendText(append(b, 0), name)
+	case place < longer:
+		return append(b, place)
+	default:
+		return append(b, longer, place-longer)
 	}
 }
 

@@ -67,6 +67,9 @@ const fewNotices = 8
 // announceLocked makes the arrivals due. They wait for the end of a turn: a request that a bad link has held up is followed
 // by its reset, and nothing should be done for it.
 func (c *Conn) announceLocked() {
+	if len(c.arrivals) > 0 {
+		c.socket.DelayAcks()
+	}
 	for _, n := range c.arrivals {
 		if n.stream.err == nil {
 			n.stream.announced, c.due = true, append(c.due, n)

@@ -33,3 +33,12 @@ func (s *Socket) LimitUnsent(bytes int) {
 		_ = unix.SetsockoptInt(s.file, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // without it the socket still works
 	}
 }
+
+// DelayAcks has the kernel acknowledge the next request once, or along with its answer. Linux otherwise acknowledges each of its packets, unless the last answer came within 40 ms.
+func (s *Socket) DelayAcks() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.ended {
+		delayAcks(s.file)
+	}
+}

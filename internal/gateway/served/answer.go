@@ -16,8 +16,7 @@ import (
 
 const (
 	// answerBytes covers an answer, its stream and its timers.
-	answerBytes   = 1280
-	bookmarkEvery = time.Minute
+	answerBytes = 1280
 	// A bookmark needs a feed that was current this lately, so that a pause of an apiserver or of the gateway costs none. One that is withheld is tried again as often.
 	bookmarkLag = 5 * time.Second
 	// A caller that takes less of a snapshot in bookmarkEvery is cut off, since it keeps all of that in memory.
@@ -62,6 +61,7 @@ type Answer struct {
 	restAtTick       int
 	tailBytes        int64 // the room for the end of the last frame
 	watch, bookmarks bool
+	gzipped          bool // each of a watch's frames
 	inLog            bool // rest is of the cursor's next frame
 	midFrame         bool
 	bookmarkDue      bool
@@ -74,12 +74,27 @@ func (f *Feed) Continue(c Caller, after uint64) bool {
 	return f.serve(c, after, nil, nil)
 }
 
+// Resume is Continue for a watch that has had nothing yet, and that is Gzipped. It sends the head with which the apiserver has accepted it.
+func (f *Feed) Resume(c Caller, head []h2.Field) bool {
+	if !f.serve(c, c.Read.Version, headWithEncoding(head, "gzip"), nil) {
+		return false
+	}
+	c.Stream.Flush()
+	return true
+}
+
+// headWithEncoding returns a copy of an apiserver's head, for a body of the gateway's.
+func headWithEncoding(head []h2.Field, contentEncoding string) []h2.Field {
+	head = slices.DeleteFunc(slices.Clone(head), func(field h2.Field) bool { return field.Name == "content-length" || field.Name == "content-encoding" })
+	if contentEncoding != "" {
+		head = append(head, h2.Field{Name: "content-encoding", Value: contentEncoding}, h2.Field{Name: "vary", Value: "Accept-Encoding"})
+	}
+	return head
+}
+
 // Begin answers a read with a snapshot, under the head with which the apiserver has accepted it. If it reports false, nothing was sent.
 func (f *Feed) Begin(c Caller, head []h2.Field, snapshot *Snapshot) bool {
-	head = slices.DeleteFunc(slices.Clone(head), func(field h2.Field) bool { return field.Name == "content-length" || field.Name == "content-encoding" })
-	if snapshot.contentEncoding != "" {
-		head = append(head, h2.Field{Name: "content-encoding", Value: snapshot.contentEncoding}, h2.Field{Name: "vary", Value: "Accept-Encoding"})
-	}
+	head = headWithEncoding(head, snapshot.contentEncoding)
 	// An apiserver refuses a list from the future before its head, but a watch only after.
 	if c.Read.Watch && snapshot.version < c.Read.Version || !f.serve(c, snapshot.version, head, snapshot) {
 		snapshot.release()
@@ -95,6 +110,7 @@ func (f *Feed) serve(c Caller, after uint64, head []h2.Field, snapshot *Snapshot
 		timeout = longestWatch/2 + rand.N(longestWatch/2)
 	}
 	a := &Answer{feed: f, stream: c.Stream, account: c.Account, began: c.Began, deadline: c.Began.Add(timeout), watch: c.Read.Watch, bookmarks: c.Read.bookmarks}
+	a.gzipped = h2.Value(head, "content-encoding") == "gzip"
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.attach(c.Read.object, after) {
@@ -104,6 +120,8 @@ func (f *Feed) serve(c Caller, after uint64, head []h2.Field, snapshot *Snapshot
 	if snapshot != nil {
 		a.snapshot, a.rest = snapshot, snapshot.bodyFor(c.Read)
 		a.restAtTick = len(a.rest)
+	}
+	if head != nil {
 		a.stream.Begin(http.StatusOK, head, false)
 	}
 	if a.watch {
@@ -145,7 +163,7 @@ func (a *Answer) tailClaim() room.Claim {
 
 func (a *Answer) untilTick() time.Duration {
 	if a.watch && !a.ending {
-		return min(bookmarkEvery, time.Until(a.deadline))
+		return min(untilBookmark(time.Since(processBegan), a.account), time.Until(a.deadline))
 	}
 	return bookmarkEvery
 }
@@ -217,12 +235,15 @@ func (a *Answer) snapshotIsSlow() bool {
 	return a.snapshot != nil && progress < leastProgress && time.Since(a.began) >= bookmarkEvery
 }
 
+// send returns the bytes that it has put on the link. A bookmark alone waits for its caller's others, and does not count.
 func (a *Answer) send() (sent int) {
+	onlyBookmark := true
 	for len(a.rest) > 0 || a.takeNext() {
 		if sent == turnBytes {
 			a.Wake()
 			break
 		}
+		onlyBookmark = onlyBookmark && !a.inLog && a.snapshot == nil
 		offered := min(len(a.rest), turnBytes-sent)
 		taken := a.stream.Offer(a.rest[:offered])
 		a.rest, sent, a.midFrame = a.rest[taken:], sent+taken, a.midFrame || taken > 0
@@ -231,7 +252,12 @@ func (a *Answer) send() (sent int) {
 			break
 		}
 	}
-	if !a.finished {
+	switch {
+	case a.finished:
+	case sent > 0 && onlyBookmark:
+		a.stream.FlushSoon()
+		return 0
+	default:
 		a.stream.Flush()
 	}
 	return sent
@@ -252,8 +278,14 @@ func (a *Answer) takeNext() (found bool) {
 		a.endWatch(lost)
 	case frame != nil:
 		a.rest, a.inLog = frame, true
+		if a.feed.large {
+			a.rest = oneForm(frame, a.gzipped)
+		}
 	case a.bookmarkDue && isRecent(&a.feed.currentAt, bookmarkLag):
 		a.rest, a.bookmarkDue = a.feed.bookmark(reached), false
+		if a.gzipped {
+			a.rest = forOne.appendMember(nil, a.rest)
+		}
 	case a.ending:
 		a.endWatch(false)
 	case a.bookmarkDue:

@@ -3,6 +3,7 @@ package served
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -10,6 +11,19 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/watchstream"
 )
+
+// A caller's bookmarks all fall due at two moments in each bookmarkEvery, so that they share a packet.
+const (
+	bookmarkEvery = time.Minute
+	bookmarkGrid  = bookmarkEvery / 2
+)
+
+var processBegan = time.Now()
+
+// untilBookmark returns the time to the last of an account's moments that is at most bookmarkEvery away. An account is a hash, so callers' moments are spread evenly.
+func untilBookmark(now time.Duration, account uint64) time.Duration {
+	return bookmarkEvery - (now+time.Duration(account%uint64(bookmarkGrid)))%bookmarkGrid
+}
 
 // bookmark returns the frame of one. Its object has only a kind and a version.
 func (k feedKey) bookmark(version uint64) []byte {

@@ -142,6 +142,9 @@ func (f *Feed) record(event watchstream.Event, frame []byte) error {
 	if !ok {
 		return errDisordered
 	}
+	if f.large && event.Type != watch.Bookmark {
+		frame = bothForms(frame)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if event.Type == watch.Bookmark {

@@ -17,17 +17,19 @@ type resource struct {
 	namespaced               bool
 	// byName resources are served one object at a time, and the others only as a whole.
 	byName bool
+	// The events of a large resource fill the link, so they are gzipped for the callers that can read that.
+	large bool
 }
 
 var resources = []*resource{
-	{"v1", "services", "Service", true, false},
-	{"discovery.k8s.io/v1", "endpointslices", "EndpointSlice", true, false},
-	{"networking.k8s.io/v1", "servicecidrs", "ServiceCIDR", false, false},
-	{"storage.k8s.io/v1", "csidrivers", "CSIDriver", false, false},
-	{"node.k8s.io/v1", "runtimeclasses", "RuntimeClass", false, false},
-	{"v1", "configmaps", "ConfigMap", true, true},
-	{"v1", "secrets", "Secret", true, true},
-	{"v1", "nodes", "Node", false, true},
+	{"v1", "services", "Service", true, false, true},
+	{"discovery.k8s.io/v1", "endpointslices", "EndpointSlice", true, false, true},
+	{"networking.k8s.io/v1", "servicecidrs", "ServiceCIDR", false, false, false},
+	{"storage.k8s.io/v1", "csidrivers", "CSIDriver", false, false, false},
+	{"node.k8s.io/v1", "runtimeclasses", "RuntimeClass", false, false, false},
+	{"v1", "configmaps", "ConfigMap", true, true, false},
+	{"v1", "secrets", "Secret", true, true, false},
+	{"v1", "nodes", "Node", false, true, false},
 }
 
 // path returns that of the resource's objects in a namespace, or of all.
@@ -92,6 +94,9 @@ type Read struct {
 // ByName reports whether the read is of a single object.
 func (r Read) ByName() bool { return r.selection.byName }
 
+// Gzipped reports whether the caller is better served with gzip, which the answer's head must then announce.
+func (r Read) Gzipped() bool { return r.gzip }
+
 // NeedsSnapshot reports whether the answer begins with all objects of a shared resource.
 func (r Read) NeedsSnapshot() bool {
 	return !r.ByName() && (!r.Watch || r.InitialEvents || r.Version == 0)
@@ -111,6 +116,9 @@ func ReadOf(path, namespace, resourceName, rawQuery string, fields []h2.Field) *
 	r := &Read{selection: selection{resource: resources[at]}, gzip: h2.Value(fields, "accept-encoding") == "gzip"}
 	if err != nil || !r.takeOptions(query) || !r.takeSelectors(namespace, query) {
 		return nil
+	}
+	if r.Watch {
+		r.gzip = r.gzip && r.selection.large && readsGzipMembers(fields)
 	}
 	return r
 }

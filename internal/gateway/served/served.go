@@ -6,7 +6,7 @@
 //	read.go      which requests can be served
 //	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go and gap.go
 //	snapshot.go  one list that many callers share, as snapshots.go arranges
-//	answer.go    one caller's place in those, to which sender.go gives turns as the link allows
+//	answer.go    one caller's place in those, to which sender.go gives turns as the link allows, and which gzip.go may compress
 package served
 
 import (

@@ -82,16 +82,30 @@ func (s *Snapshot) readList(ctx context.Context, f *Feed, server *upstream.Serve
 	return err
 }
 
-func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server *upstream.Server) error {
+func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server *upstream.Server, gzipped bool) error {
+	var objects io.Writer = s
+	endObjects := func() error { return nil }
+	if gzipped {
+		member := forMany.begin(s)
+		s.contentEncoding, objects, endObjects = "gzip", member, func() error { return forMany.end(member) }
+	}
 	query := url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "sendInitialEvents": {"true"}, "resourceVersionMatch": {"NotOlderThan"}}
 	err := f.readWatch(ctx, server, query, func() {}, func(event watchstream.Event, frame []byte) error {
-		s.bookmarkAt = len(s.body)
-		_, err := s.Write(frame)
-		if err == nil && event.EndsInitialEvents() {
-			s.version, _ = VersionOf(event.ResourceVersion) // no log can be joined at 0
-			return errWhole
+		if !event.EndsInitialEvents() {
+			_, err := objects.Write(frame)
+			return err
 		}
-		return err
+		err := endObjects()
+		if err != nil {
+			return err
+		}
+		s.bookmarkAt = len(s.body)
+		s.version, _ = VersionOf(event.ResourceVersion) // no log can be joined at 0
+		if gzipped {
+			frame = forOne.appendMember(nil, frame)
+		}
+		_, err = s.Write(frame)
+		return cmp.Or(err, errWhole)
 	})
 	if !errors.Is(err, errWhole) {
 		return cmp.Or(err, errCutShort)

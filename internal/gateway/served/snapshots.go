@@ -19,6 +19,7 @@ const (
 	plainList form = iota
 	gzippedList
 	initialEvents // with the bookmark that ends them
+	gzippedInitialEvents
 	forms
 )
 
@@ -46,9 +47,12 @@ type snapshots struct {
 // A caller that has asked for version 0 may get an earlier snapshot, if the feed has seen no change since that.
 func (f *Feed) Snapshot(read Read, take func(*Snapshot)) {
 	s := &f.snapshots[plainList]
-	if read.Watch {
+	switch {
+	case read.Watch && read.gzip:
+		s = &f.snapshots[gzippedInitialEvents]
+	case read.Watch:
 		s = &f.snapshots[initialEvents]
-	} else if read.gzip {
+	case read.gzip:
 		s = &f.snapshots[gzippedList]
 	}
 	snapshot, waits := s.findOrAwait(read.anyVersion, take)
@@ -158,8 +162,8 @@ func (s *snapshots) fetchFrom(server *upstream.Server) (*Snapshot, error) {
 	snapshot := &Snapshot{server: f.server, edition: f.currentEdition()}
 	snapshot.users.Store(1)
 	var err error
-	if s.form == initialEvents {
-		err = snapshot.readInitialEvents(ctx, f, server)
+	if s.form == initialEvents || s.form == gzippedInitialEvents {
+		err = snapshot.readInitialEvents(ctx, f, server, s.form == gzippedInitialEvents)
 	} else {
 		err = snapshot.readList(ctx, f, server, s.form == gzippedList)
 	}

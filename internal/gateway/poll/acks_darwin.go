@@ -1,0 +1,3 @@
+package poll
+
+func delayAcks(int) {}
