@@ -28,6 +28,7 @@ var mayImport = map[string]string{
 	"tlsio":    "greeting",
 	"pause":    "",
 	"threads":  "pause",
+	"cpuload":  "pause",
 	"rounds":   "",
 	"netpace":  "",
 	"presence": "",
@@ -54,7 +55,7 @@ var mayImport = map[string]string{
 	"link":      "netpace pause quick tlsio topology",
 
 	// A Raft group's client: a router, a command, or a stripe's replica at its ordering group.
-	"session":     "link presence topology warm",
+	"session":     "cpuload link presence topology warm",
 	"shardclient": "held session",
 
 	// The replica's side and the router's side.
@@ -63,7 +64,7 @@ var mayImport = map[string]string{
 	"state":      "brief warm",
 	"mirror":     "state",
 	"replica":    "mirror proposer quota relay rounds shardclient state threads topology",
-	"proposer":   "consensus link topology",
+	"proposer":   "consensus cpuload link topology",
 	"relay":      "",
 	"stripes":    "rounds shardclient",
 	"fanout":     "shardclient threads",

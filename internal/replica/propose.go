@@ -107,6 +107,9 @@ func (c *core) proposeNext() {
 		return
 	}
 	b, stamp, own := c.proposer.Take(c.node, c.now()), c.proposer.clock.Stamp(c.now()), c.ownCommandLocked()
+	if b.Len() > 0 {
+		c.setStripedWaitsLocked()
+	}
 	c.mu.Unlock()
 
 	entry := c.writeLimits().EncodeEntry(stamp, b.Commands(own, c.now()))

@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -100,6 +101,16 @@ func (c *core) beginOrderingLocked() {
 	}, c.now())
 }
 
+// setStripedWaitsLocked tells the Proposer of a stripe or an ordering group what decides how long its next batch gathers.
+func (c *core) setStripedWaitsLocked() {
+	if c.stripe != nil || c.proposer.Orders() {
+		c.proposer.SetShortage(cpuload.Now())
+	}
+	if c.stripe != nil {
+		c.proposer.SetOrderPace(c.stripe.order.View().Pace)
+	}
+}
+
 // run returns when the core closes.
 func (s *stripe) run() {
 	defer s.order.Close()
@@ -111,7 +122,9 @@ func (s *stripe) run() {
 		s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true}) })
 	})
 	loops.Go(func() {
-		gap := func() time.Duration { return topology.GapAfter(time.Duration(s.getTook.Load())) } // or busy stripes would keep the ordering leader busy
+		gap := func() time.Duration { // or busy stripes would keep the ordering leader busy
+			return max(topology.GapAfter(time.Duration(s.getTook.Load())), s.order.View().Pace)
+		}
 		s.byKey.RunPaced(s.ctx, gap, 1, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true, ByKey: true}) })
 	})
 	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{}) }) })

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/threads"
 )
 
@@ -58,6 +59,7 @@ func anythingToProtect(processes []topology.Process) bool {
 // many processes, and each would otherwise spin and collect on every core.
 func TakeCores(ctx context.Context, class topology.Class) {
 	threads.Govern(ctx, max(2, min(threads.Most(), class.Policy().MaxProcs)))
+	go cpuload.Watch(ctx)
 }
 
 // A Priority is how far the calling process has stepped back.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/cpuload"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // entriesFor plays writes against a critical shard whose commits take 400 µs, a step of 10 µs at a time.
@@ -129,6 +131,7 @@ func TestAllStripesTogetherMakeNoMoreEntriesForBeingMany(t *testing.T) {
 	for _, stripes := range []int{64, 128, 256} {
 		p := New(topology.Normal.Policy())
 		p.Stripe(stripes)
+		p.SetOrderPace(orderingLeader(stripes, cpuload.Full).pace(stripes))
 		entries, _ := entriesOf(p, func(now time.Duration, _ int) int {
 			if now%(10*time.Millisecond) == 0 {
 				return 1
@@ -137,6 +140,56 @@ func TestAllStripesTogetherMakeNoMoreEntriesForBeingMany(t *testing.T) {
 		})
 		if entries == 0 || entries*stripes > 3000 {
 			t.Errorf("each of %d stripes made %d entries in a second", stripes, entries)
+		}
+	}
+}
+
+func orderingLeader(stripes int, shortage cpuload.Shortage) *Proposer {
+	p := New(topology.Bulk.Policy())
+	p.GatherReports(stripes)
+	p.SetShortage(shortage)
+	return p
+}
+
+func TestWidthAddsNoWaitWhileCPUIsAmple(t *testing.T) {
+	const stripes, routers = 128, 32
+	order, stripe := orderingLeader(stripes, cpuload.None), New(topology.Bulk.Policy())
+	stripe.Stripe(stripes)
+	stripe.SetShortage(cpuload.None)
+	stripe.SetOrderPace(order.pace(stripes))
+	if pace := stripe.pace(routers); pace != 0 {
+		t.Errorf("routers are to send %v apart", pace)
+	}
+	for name, p := range map[string]*Proposer{"a stripe": stripe, "the ordering group": order} {
+		_, wait := entriesOf(p, func(now time.Duration, _ int) int {
+			if now%(100*time.Microsecond) == 0 {
+				return 1
+			}
+			return 0
+		})
+		if wait > topology.Bulk.Policy().GatherFor {
+			t.Errorf("at %s a write waited %v", name, wait)
+		}
+	}
+}
+
+func TestRoutersArePacedByAShortageOrBySlowCommits(t *testing.T) {
+	const routers, longest = 25, 20 * time.Millisecond
+	for _, c := range []struct {
+		shortage     cpuload.Shortage
+		commit, want time.Duration
+	}{
+		{cpuload.Full, 0, longest},
+		{0.5, 0, longest / 2},
+		{cpuload.None, 12 * time.Millisecond, 6 * time.Millisecond},
+		{cpuload.None, time.Second, longest},
+	} {
+		p := New(topology.Bulk.Policy())
+		p.Stripe(6)
+		p.SetShortage(c.shortage)
+		p.creditor.spent[shardapi.ToFollowers] = c.commit
+		if got := p.pace(routers); got != c.want {
+			t.Errorf("with a shortage of %v and commits of %v the pace is %v, want %v", c.shortage, c.commit, got, c.want)
 		}
 	}
 }

@@ -235,7 +235,7 @@ func (p *Proposer) sendWave(now time.Duration) {
 	k := p.permits
 	takes := func(r *Router) bool { return len(r.holding.unheard) < mostUnheard }
 	needed := slices.ContainsFunc(k.holders, func(r *Router) bool { return takes(r) && r.holding.given <= k.reads[len(k.reads)-1].after })
-	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, max(p.policy.GatherFor+p.gatherer.longer, topology.GapAfter(k.heldFor))); {
+	switch due := k.waveAt + min(time.Duration(len(k.holders))*waveGapEach, max(p.policy.GatherFor+p.gatherer.longer(), topology.GapAfter(k.heldFor))); {
 	case needed && now >= due || now >= k.waveAt+refreshEvery:
 		stamp := p.recalls.issue(now)
 		k.waveAt = now

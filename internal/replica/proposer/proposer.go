@@ -14,6 +14,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -44,10 +45,11 @@ type Proposer struct {
 	// LinkQueue is admission.Credit's. Set it before the first SetRole.
 	LinkQueue func() time.Duration
 
-	policy  *topology.ClassPolicy
-	stripes int // of its shard, or 1
-	term    uint64
-	serving bool
+	policy         *topology.ClassPolicy
+	stripes        int // of its shard, or 1
+	orderedStripes int // those whose reports it takes, if it is an ordering group's
+	term           uint64
+	serving        bool
 
 	queue        []*Batch     // received, oldest first
 	encoding     *Batch       // taken from queue, and not yet proposed
@@ -75,16 +77,15 @@ type Proposer struct {
 
 // New returns the Proposer of a replica that does not lead.
 func New(policy *topology.ClassPolicy) *Proposer {
-	p := &Proposer{policy: policy, namedCommit: map[uint64]uint64{}}
+	p := &Proposer{policy: policy, namedCommit: map[uint64]uint64{}, gatherer: gatherer{shortage: cpuload.Full}}
 	p.Stripe(1)
 	return p
 }
 
 // Stripe makes a new Proposer that of one of so many stripes.
 func (p *Proposer) Stripe(of int) {
-	p.gatherer.least = min(time.Duration(max(of-freeStripes, 0))*spacingEach, longestSpacing)
 	if p.stripes = of; p.policy.Floods {
-		p.gatherer.longer = min(time.Duration(of)*p.policy.GatherFor, longestGathering) - p.policy.GatherFor
+		p.gatherer.longest = min(time.Duration(of)*p.policy.GatherFor, longestGathering) - p.policy.GatherFor
 	}
 	p.creditor = p.newCreditor()
 }

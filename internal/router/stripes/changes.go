@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -24,7 +25,7 @@ import (
 // A request that does not ask to wait still waits this long for a stripe that does not answer, and for as long as it takes for one that does.
 const longestCatchUp = 5 * time.Second
 
-// A merged page costs something for each stripe. So after one with events of several, the next
+// A merged page costs something for each stripe. So while CPU is short, after one with events of several, the next
 // gathers for this long for each beyond the first, or for as long as the shard's class gathers, if that is more.
 const gatherPerStripe, longestGathering = 500 * time.Microsecond, 20 * time.Millisecond
 
@@ -123,7 +124,7 @@ func (c *Client) gatheringAfter(lists [][]event) time.Duration {
 	if events <= 1 { // writes do not overlap
 		return 0
 	}
-	return max(c.feedGathering, min(time.Duration(stripes-1)*gatherPerStripe, longestGathering))
+	return max(c.feedGathering, cpuload.Now().Between(0, min(time.Duration(stripes-1)*gatherPerStripe, longestGathering)))
 }
 
 // await answers once revisions have passed, with events or without, or when the request's wait is over.

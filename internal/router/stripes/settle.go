@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/rounds"
@@ -26,8 +27,9 @@ const (
 
 // roundGap returns how far apart a router's rounds must begin, given the stripes' pace.
 func roundGap(docket *session.Docket, shard *topology.Shard) func(time.Duration) time.Duration {
-	gather := shard.Class.Policy().GatherAcross(shard.Edition.Stripes)
+	class := shard.Class.Policy()
 	return func(pace time.Duration) time.Duration {
+		gather := cpuload.Now().Between(class.GatherFor, class.GatherAcross(shard.Edition.Stripes))
 		return max(pace, gather) * time.Duration(min(1+docket.Open(), busyWrites)) / busyWrites
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/cpuload"
 )
 
 // A process is one run of a replica. It implements consensus.Outputs.
@@ -49,6 +50,7 @@ func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
 	p.proposer.Stripe(max(m.fellowStripes(), 1))
+	p.proposer.SetShortage(cpuload.Shortage(p.uptime%3) / 2)
 	m.process, p.noter.Stripes = p, m.fellowStripes()
 	if p.beginOrdering(); m.shard != nil && m.shard.edition > 0 {
 		p.later(0, p.feedMirror)

@@ -60,8 +60,13 @@ func (c *credit) demand(conn Conn, queue *admission.Queue[*Write], now time.Dura
 // keepsPace reports whether buffered writes should wait. They do only while an answer is to come, which ends the wait
 // without a timer, and while most of the credit is at work.
 func (w *Writer) keepsPace(now time.Duration) bool {
-	return now-w.credit.flushedAt < w.credit.pace && w.unflushed < min(w.outstanding, w.credit.grant.Credit/2)
+	return now-w.credit.flushedAt < w.Pace() && w.unflushed < min(w.outstanding, w.credit.grant.Credit/2)
 }
 
-// Pace returns shardapi.Grant.Pace.
-func (w *Writer) Pace() time.Duration { return w.credit.pace }
+// Pace returns the longer of shardapi.Grant.Pace and the router's own, which counts only while it has writes under way.
+func (w *Writer) Pace() time.Duration {
+	if w.options.OwnPace == nil || w.outstanding == 0 {
+		return w.credit.pace
+	}
+	return max(w.credit.pace, w.options.OwnPace())
+}

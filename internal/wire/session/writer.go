@@ -41,6 +41,8 @@ type Options struct {
 	NewID   func() uint64 // returns a random number
 	Epoch   time.Time     // the zero of the Writer's clock
 	Stripes int           // of the shard, if the group is one of them, or else 0
+	// OwnPace, unless it is nil, returns how far apart this router wants its messages, whatever the leader's pace.
+	OwnPace func() time.Duration
 	// Heard is called on another goroutine with news of a client. It must call the Writer's Heard.
 	Heard func(line presence.Line, open bool)
 	// Docket is set for a router's Writers to the groups of a striped shard. When it has a permit that the

@@ -113,7 +113,7 @@ func New(o Options) *Client {
 		c.holding.own = held.NewOwn(o.OwnBytes / int64(max(stripes, 1)))
 	}
 	c.writer = session.NewWriter(session.Options{
-		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, Heard: c.heard,
+		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, OwnPace: ownPace(o.Shard.Class, stripes), Heard: c.heard,
 		Docket: o.Docket, Permitted: func() { go c.update(c.writer.Tick) },
 	}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})

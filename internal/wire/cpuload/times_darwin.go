@@ -1,0 +1,5 @@
+package cpuload
+
+import "errors"
+
+func readTimes() (times, error) { return times{}, errors.ErrUnsupported }
