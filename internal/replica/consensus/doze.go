@@ -52,5 +52,14 @@ func (n *Node) setDozing(dozing bool) {
 		n.stepLocal(raftpb.MsgBeat, 0)
 	case n.leader != 0:
 		n.send(n.leader, Message{})
+		n.election.expectLeaderNow()
 	}
+}
+
+// expectLeaderNow is for a follower that has left a doze and told its leader, which then beats at once.
+// So the leader's silence counts from now at the latest, and not from when its next slow beat was due.
+func (e *election) expectLeaderNow() {
+	early := max(e.heardLeaderAt-e.now, 0)
+	e.heardLeaderAt -= early
+	e.campaignAt -= early
 }

@@ -233,7 +233,7 @@ func (c *Client) keepHouse() {
 			c.refreshDictionariesLocked(now)
 			rests = c.restIfUnusedLocked(now)
 			routes := c.routes.Load()
-			c.ticking = c.writer.HasWork()
+			c.ticking = c.writer.HasWork() || routes.awaitsWaking()
 			c.dozing = !c.ticking && routes.leader != nil && routes.news.Dozing
 			switch dozed = c.dozing; {
 			case dozed:

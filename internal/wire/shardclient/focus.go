@@ -78,7 +78,7 @@ func (c *Client) refocusLocked(members []*topology.Replica, now time.Duration) {
 		return
 	}
 	doubted := func(r *replica) bool {
-		return r.contact.conn == nil || now > min(c.lookout.dueAt(r), r.contact.silentFrom()+focusedSilence)
+		return r.contact.conn == nil || r.contact.failsToWake(now) || now > min(c.lookout.dueAt(r), r.contact.silentFrom()+focusedSilence)
 	}
 	led := routes.leader != nil && routes.news.Healthy && slices.Contains(members, routes.leader.member)
 	lacksHelp := f.helped && (f.helper == nil || !slices.Contains(members, f.helper.member))

@@ -62,5 +62,5 @@ func (c *Client) emptyInboxLocked(now time.Duration) {
 	c.useLocked(now)
 	c.writer.SubmitAll(taken, now)
 	clear(taken)
-	c.tickSoonLocked()
+	c.noteCallLocked(now)
 }

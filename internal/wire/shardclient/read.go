@@ -86,6 +86,9 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		defer c.rest.reads.Add(-1)
 		c.update(c.useLocked)
 	}
+	if c.callsDozingLeader(c.routes.Load()) {
+		c.update(c.noteCallLocked)
+	}
 	began := c.now()
 	if q.Linearizable {
 		defer c.linearizable.Add(-1)

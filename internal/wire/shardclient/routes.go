@@ -35,6 +35,7 @@ type contact struct {
 	heardAt time.Duration
 	// reachedAt is when it was last known to hear the router too, as of that news' arrival.
 	reachedAt time.Duration
+	wokenAt time.Duration // when it was first called since a beacon that said it dozes, or 0
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock
@@ -44,7 +45,7 @@ type contact struct {
 func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
 	c.clock.Hear(beacon.Clock, now)
 	c.earlierRevision = c.beacon.Revision
-	c.conn, c.beacon, c.heardAt = conn, beacon, now
+	c.conn, c.beacon, c.heardAt, c.wokenAt = conn, beacon, now, 0
 	c.reachedAt = max(c.reachedAt, now-beacon.SilentFor)
 }
 

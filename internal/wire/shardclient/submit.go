@@ -55,7 +55,7 @@ func (c *Client) hearReadStamp(from *replica, payload []byte) error {
 
 func (c *Client) tickSoonLocked() {
 	routes := c.routes.Load()
-	woken := c.dozing && (!routes.news.Dozing || c.writer.HasWork() && !c.options.Reports) // nobody waits for a dozing stripe's report
+	woken := routes.awaitsWaking() || c.dozing && (!routes.news.Dozing || c.writer.HasWork() && !c.options.Reports) // nobody waits for a dozing stripe's report
 	if woken {
 		c.dozing, c.lookout.unusedAt = false, c.now()
 	}

@@ -99,6 +99,11 @@ func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (ca
 		if missing.contact.attendance.trips[0] == 0 {
 			call |= shardapi.Only(missing.id) // to learn its round trip
 		}
+		if missing.contact.failsToWake(now) {
+			for _, r := range replicas {
+				call |= shardapi.Only(r.id)
+			}
+		}
 		due := l.dueAt(missing)
 		if now <= due {
 			continue
