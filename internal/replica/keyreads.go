@@ -70,10 +70,15 @@ func (r *reader) startByKey(q question) bool {
 	if q.Op == shardapi.OpBar {
 		bar, _ = shardapi.ParsePermit(q.Body) // keysOf has checked it
 	}
-	if r.stripe != nil {
-		q.pull, q.pulledAt = r.stripe.byKey.Next(), r.now()
+	// A stripe's question to the ordering group may begin at any time after the read has. If the read waits for an entry,
+	// it leaves with that entry's report, so that all the entry's reads share it and wait no longer.
+	pull := func() {
+		if r.stripe != nil && q.pull == nil {
+			q.pull, q.pulledAt = r.stripe.byKey.Next(), r.now()
+		}
 	}
 	done := func(outcome proposer.KeyReadOutcome, ok bool) {
+		pull()
 		q.runThrough = outcome.RunThrough
 		r.startSoon(settledRead{q, outcome.ReadStamp, ok})
 	}
@@ -89,7 +94,10 @@ func (r *reader) startByKey(q question) bool {
 			done(proposer.KeyReadOutcome{}, true)
 			return
 		}
-		r.proposer.ReadKeys(n, proposer.KeyRead{Keys: keys, Reign: r.ownReign(q), Bar: bar, Done: done}, r.now())
+		if !r.proposer.ReadsAwaitAnEntry() {
+			pull() // whose round takes the lock to confirm the deferred reads, and so finds this one
+		}
+		r.proposer.ReadKeys(n, proposer.KeyRead{Keys: keys, Reign: r.ownReign(q), Bar: bar, Deferred: q.pull != nil, Done: done}, r.now())
 	})
 	return true
 }

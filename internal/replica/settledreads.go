@@ -45,11 +45,15 @@ func (r *reader) startSoon(read settledRead) {
 
 func (r *reader) startSettledReads() {
 	warm.Stack()
+	answered := false
 	for _, read := range r.settled.take() {
+		answered = answered || r.stripe == nil || !read.allowed // a stripe answers later, and the stamp can go with that
 		if read.stamp.Stamp != 0 {
 			r.conn.Queue(shardapi.FrameReadStamp, read.stamp.Append)
 		}
 		r.start(read.question, read.allowed)
 	}
-	r.conn.Flush()
+	if answered {
+		r.conn.Flush()
+	}
 }

@@ -121,15 +121,25 @@ func (s *stripe) run() {
 	loops.Go(func() {
 		s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true}) })
 	})
-	loops.Go(func() {
-		gap := func() time.Duration { // or busy stripes would keep the ordering leader busy
-			return max(topology.GapAfter(time.Duration(s.getTook.Load())), s.order.View().Pace)
-		}
-		s.byKey.RunPaced(s.ctx, gap, 1, func() shardapi.Code { return s.pull(shardclient.Read{Linearizable: true, ByKey: true}) })
-	})
+	loops.Go(s.pullForGetsLoop)
 	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(shardclient.Read{}) }) })
 	loops.Go(s.mirrorLoop)
 	loops.Wait()
+}
+
+// pullForGetsLoop asks the ordering group for the gets that have come, and meanwhile has the followers confirm this leader for them.
+func (s *stripe) pullForGetsLoop() {
+	atOnce := 1
+	if s.self.Shard.Class.Policy().Floods { // its questions go with its reports
+		atOnce = reportsAtOnce
+	}
+	gap := func() time.Duration { // or busy stripes would keep the ordering leader busy
+		return max(topology.GapAfter(time.Duration(s.getTook.Load())), s.order.View().Pace)
+	}
+	s.byKey.RunPaced(s.ctx, gap, atOnce, func() shardapi.Code {
+		s.drive(s.proposer.ConfirmDeferred)
+		return s.pull(shardclient.Read{Linearizable: true, ByKey: true})
+	})
 }
 
 // progress is zero until the state has been loaded.

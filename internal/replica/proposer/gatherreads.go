@@ -22,9 +22,10 @@ func (p *Proposer) countReads(calls int, done func(ok bool)) func(ok bool) {
 	}
 }
 
-// restart begins the next round's wait.
-func (g *readGatherer) restart(now time.Duration) {
-	g.calls.restart()
+// restartReads begins the next round's wait.
+func (p *Proposer) restartReads(now time.Duration) {
+	g := &p.readGatherer
+	p.gatherer.restartFor(&g.calls)
 	g.readers.restart()
 	g.next, g.roundAt = 0, now
 }
@@ -33,10 +34,14 @@ func (g *readGatherer) restart(now time.Duration) {
 func (p *Proposer) gatheringReads(now time.Duration) time.Duration {
 	g, queued := &p.readGatherer, writesIn(p.queue)
 	lone := g.open == 1 && g.readers.reached(1, 2)
-	if g.next == 0 || lone || queued+writesIn(p.proposed) == 0 || g.calls.reached(queued+g.next, 2*p.policy.GatherWrites) {
+	if g.next == 0 || lone || queued+writesIn(p.proposed) == 0 {
 		return 0
 	}
-	return max(g.roundAt+p.gatherFor()-now, 0)
+	spacing := max(p.proposedAt+p.gatherer.least-now, 0)
+	if g.calls.reached(queued+g.next, 2*p.policy.GatherWrites) {
+		return spacing
+	}
+	return max(p.gatheredBy(g.roundAt, p.gatherer.longer()/2)-now, spacing) // half, since a get's swap waits too
 }
 
 // awaitingRound returns how long a batch that no read waits for should wait for those that are coming.

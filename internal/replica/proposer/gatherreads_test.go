@@ -22,8 +22,11 @@ func playCalls(t *testing.T, readEvery time.Duration, callsEach int) (entries in
 }
 
 func playReads(t *testing.T, callsAt func(now time.Duration) int) (entries int, longestRead time.Duration) {
+	return newRecallScene(t).playReads(callsAt)
+}
+
+func (s *recallScene) playReads(callsAt func(now time.Duration) int) (entries int, longestRead time.Duration) {
 	const step = 100 * time.Microsecond
-	s := newRecallScene(t)
 	s.p.policy, s.p.proposed, s.p.unapplied = topology.Bulk.Policy(), nil, 0
 	var proposed *Batch
 	for end := s.now + time.Second; s.now < end; s.now += step {

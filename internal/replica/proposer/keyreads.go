@@ -16,6 +16,8 @@ type KeyRead struct {
 	Reign shardapi.Reign
 	// Bar, unless it is zero, turns away the writes with earlier permits for the rest of the reign: see shardapi.HoldersLate.
 	Bar shardapi.Permit
+	// Deferred lets the read's question to the followers wait for the next ConfirmDeferred, so that many reads share one.
+	Deferred bool
 	// Done is called with true once the state shows the outcome of every client's write of those keys that has been received,
 	// or whose client has given up.
 	Done func(outcome KeyReadOutcome, ok bool)
@@ -37,6 +39,7 @@ type keyReads struct {
 	reservations reservations
 	waiting      []waitingRead   // wait for reservations, oldest first
 	gathered     []func(ok bool) // are marked, and wait for more to share a barrier with
+	deferred     []func(ok bool) // are marked, need no write, and wait for ConfirmDeferred
 }
 
 type waitingRead struct {
@@ -55,6 +58,7 @@ func (p *Proposer) ReadKeys(n *consensus.Node, r KeyRead, now time.Duration) {
 	case !p.serving || !r.Bar.IsZero() && !p.raiseBar(r.Bar):
 		r.Done(KeyReadOutcome{}, false)
 	case k.awaitsReservation(r):
+		r.Deferred = false // the next ConfirmDeferred may come before its turn
 		k.waiting = append(k.waiting, waitingRead{r, now})
 	default:
 		p.markRead(n, r, now)
@@ -86,6 +90,12 @@ func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
 	switch {
 	case !p.holds() && n.Vouches(r.Reign):
 		done(true)
+	case outcome.RunThrough != 0 && r.Deferred:
+		k.deferred = append(k.deferred, done)
+	case outcome.RunThrough != 0 && p.permits != nil && p.policy.Floods && len(p.queue) > 0:
+		// The stripe that asks has just sent a report, and its gets wait for that. The report's commit confirms the quorum too.
+		p.queue[0].reads = append(p.queue[0].reads, done)
+		p.queue[0].patientReads++
 	case outcome.RunThrough != 0:
 		n.ReadCommitted(done)
 	case slices.ContainsFunc(p.queue, (*Batch).hasClients):
@@ -98,6 +108,23 @@ func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
 		k.gathered = append(k.gathered, p.countReads(max(len(r.Keys), 1), done))
 	}
 }
+
+// ConfirmDeferred asks the followers once for all Deferred reads.
+func (p *Proposer) ConfirmDeferred(n *consensus.Node) {
+	deferred := p.keyReads.deferred
+	p.keyReads.deferred = nil
+	if len(deferred) == 0 {
+		return
+	}
+	n.ReadCommitted(func(ok bool) {
+		for _, done := range deferred {
+			done(ok)
+		}
+	})
+}
+
+// ReadsAwaitAnEntry reports whether a stripe's next get by key will wait for writes that have yet to be reported.
+func (p *Proposer) ReadsAwaitAnEntry() bool { return !p.tracksOpenKeys() && p.holds() }
 
 // tracksOpenKeys is false where floods are expected. A batch of their gets nearly always has an open key, and it saves a round by waiting for the next entry.
 func (p *Proposer) tracksOpenKeys() bool { return !p.policy.Floods || p.permits != nil }
@@ -113,7 +140,7 @@ func (p *Proposer) tickKeyReads(n *consensus.Node, now time.Duration) {
 	if len(k.gathered) == 0 || p.gatheringReads(now) > 0 {
 		return
 	}
-	p.readGatherer.restart(now)
+	p.restartReads(now)
 	gathered := k.gathered
 	k.gathered = nil
 	for _, done := range gathered {
@@ -174,7 +201,7 @@ func (k *keyReads) end() {
 	for _, r := range k.waiting {
 		r.Done(KeyReadOutcome{}, false)
 	}
-	for _, done := range k.gathered {
+	for _, done := range slices.Concat(k.gathered, k.deferred) {
 		done(false)
 	}
 	*k = keyReads{}

@@ -102,7 +102,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	p.recalls.end()
 	p.keyReads.end()
 	p.barred = shardapi.Permit{}
-	p.readGatherer.restart(now)
+	p.restartReads(now)
 	p.term, p.serving, p.busyAt, p.loadedAt = term, serving, now, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = p.newCreditor()

@@ -159,7 +159,7 @@ func (p *Proposer) beginRound(now time.Duration) {
 	if k.inRound, k.next = k.next, nil; len(k.inRound) == 0 {
 		return
 	}
-	p.readGatherer.restart(now)
+	p.restartReads(now)
 	k.recalled = k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {

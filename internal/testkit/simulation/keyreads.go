@@ -65,7 +65,11 @@ func (p *process) readKeys(r request) {
 			}
 		})
 	}
-	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Bar: r.byKey.bar, Done: func(outcome proposer.KeyReadOutcome, ok bool) {
+	deferred := p.store.Progress() != nil
+	if deferred {
+		p.later(p.upTo(2*time.Millisecond), func() { p.proposer.ConfirmDeferred(p.node) })
+	}
+	p.proposer.ReadKeys(p.node, proposer.KeyRead{Keys: r.byKey.keys, Reign: r.byKey.reign, Bar: r.byKey.bar, Deferred: deferred, Done: func(outcome proposer.KeyReadOutcome, ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			if !ok {
 				r.answer(shardapi.Reply{Code: shardapi.Resend})

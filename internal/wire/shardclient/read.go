@@ -92,7 +92,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 	began := c.now()
 	if q.Linearizable {
 		defer c.linearizable.Add(-1)
-		if routes := c.routes.Load(); c.worthVouching(routes, c.linearizable.Add(1)) {
+		if routes := c.routes.Load(); c.worthVouching(routes, q, c.linearizable.Add(1)) {
 			if reply := c.askVouched(ctx, routes, q); reply.Code != shardapi.Resend {
 				return reply
 			}

@@ -35,7 +35,7 @@ type contact struct {
 	heardAt time.Duration
 	// reachedAt is when it was last known to hear the router too, as of that news' arrival.
 	reachedAt time.Duration
-	wokenAt time.Duration // when it was first called since a beacon that said it dozes, or 0
+	wokenAt   time.Duration // when it was first called since a beacon that said it dozes, or 0
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock

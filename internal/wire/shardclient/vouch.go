@@ -46,7 +46,10 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 }
 
 // worthVouching reports whether to ask the followers directly. reads counts the linearizable reads under way, this one too.
-func (c *Client) worthVouching(routes *routes, reads int64) bool {
+func (c *Client) worthVouching(routes *routes, q Read, reads int64) bool {
+	if q.ByKey && c.options.Shard.Whole != nil {
+		return false // a stripe's leader must ask the ordering group, and asks its followers meanwhile
+	}
 	if d := c.options.Docket; d != nil && c.options.Shard.Whole == nil && d.Keeps() {
 		return false // the leader must ask the holders of permits, and asks its followers meanwhile
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestFollowersAreCalledWhenADozingLeaderDoesNotWake(t *testing.T) {
 	for _, wakes := range []bool{true, false} {
-		c, members, now := &Client{focus: focus{wanted: true}, ticking: true}, []*topology.Replica{{}, {}, {}}, time.Minute
+		c, members, now := &Client{focus: focus{wanted: true}, ticking: true, started: time.Now()}, []*topology.Replica{{}, {}, {}}, time.Minute
 		for i, m := range members {
 			r := &replica{id: uint64(i + 1), member: m}
 			r.contact.hear(new(link.Conn), shardapi.Beacon{Dozing: true, Serving: i == 0}, now)
