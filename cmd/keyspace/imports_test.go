@@ -28,7 +28,7 @@ var mayImport = map[string]string{
 	"tlsio":    "greeting",
 	"pause":    "",
 	"threads":  "pause",
-	"cpuload":  "pause",
+	"cpuload":  "threads",
 	"rounds":   "",
 	"netpace":  "",
 	"presence": "",

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/cpuload"
 )
 
 // placement tells the leadership policy what the cluster file implies.
@@ -17,6 +18,22 @@ func (p *process) placement() (placement consensus.Placement) {
 		placement.Better = append(placement.Better, r.RaftID)
 	}
 	return placement
+}
+
+// latenessOfMachineLocked lets a busy group of a striped shard move its leader from a machine whose room is taken to ones with ample room.
+// The slowest group sets the whole shard's rate, and ticks can be on time while a host withholds half of the cores.
+func (c *core) latenessOfMachineLocked(n *consensus.Node) int {
+	if c.stripe == nil && !c.proposer.Orders() || n.Idle() {
+		return 0
+	}
+	switch cpuload.RoomNow() {
+	case cpuload.Taken:
+		return consensus.CrowdedLateness
+	case cpuload.Middling:
+		return consensus.MiddlingLateness
+	default:
+		return 0
+	}
 }
 
 // sick returns, on a leader, what is slow on each replica that does not keep up.

@@ -19,6 +19,9 @@ func (n *Node) SetIdle(idle bool) {
 	n.stepLocal(raftpb.MsgBeat, 0) // tells the followers
 }
 
+// Idle reports whether the group beats slowly.
+func (n *Node) Idle() bool { return n.idle }
+
 func (v *view) heartbeatEvery() int {
 	if v.idle {
 		return idleHeartbeatTicks

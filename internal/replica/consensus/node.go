@@ -250,6 +250,9 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	if newTerm {
 		n.election.termBegan()
 	}
+	if n.leader != 0 {
+		n.slowCircling()
+	}
 	switch {
 	case n.role == raft.StateLeader:
 		n.log.Info("elected leader", "term", n.term)

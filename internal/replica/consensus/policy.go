@@ -68,7 +68,7 @@ func (p *policy) tickPolicy() {
 	switch illness := p.examiner.chartOf(p.id).illness; {
 	case illness != "" && p.examiner.stalled():
 		p.handOver(0, string(illness))
-	case p.reach.isUnreached(p.id) && p.now >= p.retryAt && p.now-p.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
+	case p.reach.isUnreached(p.id) && p.now >= p.retryAt && p.now-p.electedAt > p.ticksBeforeComplaints():
 		if to := p.bestOf(p.members.voters, func(id uint64) bool { return !p.reach.isUnreached(id) && p.examiner.chartOf(id).illness == "" }); to != 0 {
 			p.handOver(to, "routers cannot reach it, or it cannot reach its ordering group")
 		} else if p.reach.unreached().Has(p.id) {
@@ -89,12 +89,17 @@ func (p *policy) tickPolicy() {
 	}
 }
 
+// ticksBeforeComplaints returns for how long a new leader ignores that routers cannot reach it. Earlier news may be from before it started.
+func (p *policy) ticksBeforeComplaints() int {
+	return (unreachedTicks + 2*heartbeatTicks) << p.examiner.circling.doublings(p.now)
+}
+
 func (p *policy) cooldown() int { return cooldownTicks << p.doublings }
 
 // handOverAfter hands over to the first of the candidates that has been well for so long.
 func (p *policy) handOverAfter(ticks int, candidates []uint64, why string) {
 	for _, id := range candidates {
-		if p.couldSucceed(id) && p.examiner.chartOf(id).score == 0 && p.now-p.examiner.chartOf(id).wellAt >= ticks && p.handOver(id, why) {
+		if p.couldSucceed(id) && !p.examiner.hasLessCPU(id) && p.examiner.chartOf(id).score == 0 && p.now-p.examiner.chartOf(id).wellAt >= ticks && p.handOver(id, why) {
 			p.doublings, p.doubledAt = min(p.doublings+1, maxDoublings), p.now
 			return
 		}

@@ -55,6 +55,7 @@ type examiner struct {
 	reach *reach
 
 	charts         map[uint64]*chart
+	circling       circling
 	lateness       int           // see Late
 	distance       time.Duration // Message.Distance
 	answeringTicks int           // how long large replies have lately held up this replica's state

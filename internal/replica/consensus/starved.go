@@ -5,8 +5,11 @@ package consensus
 const (
 	// StarvedLateness is the average from which a leader may be starved. One late tick counts for at most mostLateness.
 	StarvedLateness = 256
-	mostLateness    = 6 * StarvedLateness
-	latenessSpan    = 16 // ticks
+	// A leader that is always CrowdedLateness is starved beside peers that are on time, but not beside those that are MiddlingLateness.
+	CrowdedLateness, MiddlingLateness = StarvedLateness * 3 / 2, StarvedLateness / 2
+
+	mostLateness = 6 * StarvedLateness
+	latenessSpan = 16 // ticks
 
 	starvedFactor = 4 // by which its peers must be less late
 )
@@ -16,6 +19,12 @@ func (n *Node) Late(lateness int) { n.examiner.noteLate(lateness) }
 
 func (x *examiner) noteLate(lateness int) {
 	x.lateness += (min(lateness, mostLateness) - x.lateness) / latenessSpan
+	x.circling.starved = x.circling.starved || x.lateness >= StarvedLateness
+}
+
+// hasLessCPU reports whether a peer would be starved if it led, and is much later than this replica.
+func (x *examiner) hasLessCPU(id uint64) bool {
+	return x.peers[id].lateness >= max(StarvedLateness, 2*x.lateness)
 }
 
 // starved reports whether this leader has much less CPU than the peers that would go on without it.

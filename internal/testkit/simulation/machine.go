@@ -42,6 +42,7 @@ type machine struct {
 	clockOffset time.Duration
 	tickEvery   time.Duration
 	syncTakes   time.Duration
+	lateness    int // of its ticks: see consensus.Node.Late
 
 	// The faults in force.
 	paused, diskStalled, applyStalled, diskSlow, diskFull, diskCrowded int

@@ -151,6 +151,7 @@ func (p *process) tick() {
 		return
 	}
 	p.slept = 0
+	p.node.Late(p.lateness)
 	p.node.Tick()
 	p.proposer.WatchFollowers(p.node, p.log.BytesThrough, p.monotonic())
 }

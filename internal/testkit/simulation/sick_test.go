@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // eachBusyShard is eachShard with prompt disks and links, and a write every few milliseconds. Replica 1 is the best placed, and leads.
@@ -167,14 +165,65 @@ func TestEveryCutOfALeaderFromItsRoutersIsShort(t *testing.T) {
 // On starved machines the load itself silences whichever replica leads, and each handover has routers send that load again.
 func TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader(t *testing.T) {
 	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
-		w.handoversIn(10 * time.Second)
-		var circles error
-		if n := w.handoversIn(15 * time.Second); n > 4 {
-			circles = fmt.Errorf("seed %d: %d handovers in 15 s", seed, n)
+		for _, m := range w.machines {
+			m.lateness = 2 * consensus.StarvedLateness
 		}
-		knownbug.Shows(t, "starved replicas hand leadership round in circles", circles)
+		w.handoversIn(10 * time.Second)
+		if n := w.handoversIn(15 * time.Second); n > 4 {
+			t.Errorf("seed %d: %d handovers in 15 s", seed, n)
+		}
 		if w.runFor(7 * time.Second); w.handoversIn(200*time.Millisecond) != 1 {
 			t.Errorf("seed %d: after a calm, a leader that is cut off stays", seed)
 		}
+	})
+}
+
+func TestStarvedFollowersSoonStopDeposingLeadersThatTheLoadSilences(t *testing.T) {
+	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
+		for _, m := range w.machines {
+			m.lateness = 2 * consensus.StarvedLateness
+		}
+		electionsIn := func(span time.Duration) uint64 {
+			term := w.highestTerm()
+			for end := w.now + span; w.now < end; w.runFor(300 * time.Millisecond) {
+				if leader := w.leader(); leader != nil {
+					leader.paused++
+					w.runFor(700 * time.Millisecond)
+					leader.paused--
+					leader.process.wake()
+				}
+			}
+			return w.highestTerm() - term
+		}
+		if first, later := electionsIn(10*time.Second), electionsIn(15*time.Second); first == 0 || later > 2 {
+			t.Errorf("seed %d: %d elections in the first 10 s, and %d in the next 15", seed, first, later)
+		}
+	})
+}
+
+func TestLeadershipLeavesACrowdedMachineOnlyForAmpleRoom(t *testing.T) {
+	eachBusyShard(t, func(w *world, crowded *machine, seed uint64) {
+		setOthers := func(lateness int) {
+			for _, m := range w.machines[1:] {
+				m.lateness = lateness
+			}
+		}
+		setOthers(consensus.MiddlingLateness)
+		w.runFor(time.Second)
+		crowded.lateness = consensus.CrowdedLateness
+		term := w.highestTerm()
+		w.runFor(10 * time.Second)
+		if w.highestTerm() != term {
+			t.Fatalf("seed %d: leadership moved to a machine with little room", seed)
+		}
+		setOthers(0)
+		w.require(3*time.Second, "leadership stays on the crowded machine", func() bool { return w.leader() != nil && w.leader() != crowded })
+		setOthers(consensus.MiddlingLateness)
+		w.runFor(65 * time.Second) // after which it would go back to its place
+		if w.highestTerm() != term+1 {
+			t.Fatalf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
+		}
+		crowded.lateness = 0
+		w.require(5*time.Second, "leadership does not return", func() bool { return w.leader() == crowded })
 	})
 }

@@ -47,10 +47,16 @@ func ofBusyShare(share float64) Shortage {
 	return min(max(Shortage((share-calmShare)/(shortShare-calmShare)), None), Full)
 }
 
-// A gauge holds the latest figure. It is safe for concurrent use.
+// A reading is what the samples so far show.
+type reading struct {
+	shortage Shortage
+	room     Room
+}
+
+// A gauge holds the latest reading. It is safe for concurrent use.
 type gauge struct {
-	latest atomic.Pointer[Shortage] // nil while nothing is being measured
-	asked  atomic.Bool              // since the last sample
+	latest atomic.Pointer[reading] // nil while nothing is being measured
+	asked  atomic.Bool             // since the last sample
 	wake   chan struct{}
 }
 
@@ -60,12 +66,12 @@ var process = newGauge()
 
 // Now returns the latest figure. It is cheap, and never blocks. The figure is Full until it has been measured,
 // since what ends an idle time may be a flood. It stays so without Watch, and outside Linux.
-func Now() Shortage { return process.now() }
+func Now() Shortage { return process.now().shortage }
 
-// Watch measures whenever Now is being called, until ctx ends.
+// Watch measures whenever Now or RoomNow is being called, until ctx ends.
 func Watch(ctx context.Context) { process.watch(ctx, readTimes) }
 
-func (g *gauge) now() Shortage {
+func (g *gauge) now() reading {
 	if !g.asked.Load() {
 		g.asked.Store(true)
 		select {
@@ -75,7 +81,7 @@ func (g *gauge) now() Shortage {
 	}
 	latest := g.latest.Load()
 	if latest == nil {
-		return Full
+		return reading{Full, Middling}
 	}
 	return *latest
 }
@@ -94,12 +100,14 @@ func (g *gauge) watch(ctx context.Context, read func() (times, error)) {
 func (g *gauge) measureWhileAsked(ctx context.Context, read func() (times, error)) {
 	defer g.latest.Store(nil)
 	last, err := read()
-	shortage := None
+	shortage, lately := None, recent{}
 	for unasked := 0; err == nil && unasked < samplesUnasked && pause.For(ctx, sampleEvery); unasked++ {
 		var next times
 		next, err = read()
-		shortage = shortage.after(next.busyShareSince(last))
-		g.latest.Store(new(shortage))
+		sample := next.since(last)
+		shortage = shortage.after(sample.busyShare())
+		lately.add(sample)
+		g.latest.Store(&reading{shortage, lately.room()})
 		last = next
 		if g.asked.Swap(false) {
 			unasked = -1
@@ -108,12 +116,18 @@ func (g *gauge) measureWhileAsked(ctx context.Context, read func() (times, error
 }
 
 // times are the seconds that the process's cores have spent, in all.
-type times struct{ busy, idle float64 }
+type times struct {
+	busy, idle    float64
+	withheld, own float64 // the parts of busy that a virtual machine's host took, and this process
+}
 
-func (t times) busyShareSince(earlier times) float64 {
-	busy, idle := t.busy-earlier.busy, t.idle-earlier.idle
-	if busy+idle <= 0 {
+func (t times) since(earlier times) times {
+	return times{busy: t.busy - earlier.busy, idle: t.idle - earlier.idle, withheld: t.withheld - earlier.withheld, own: t.own - earlier.own}
+}
+
+func (t times) busyShare() float64 {
+	if t.busy+t.idle <= 0 {
 		return 1
 	}
-	return busy / (busy + idle)
+	return t.busy / (t.busy + t.idle)
 }

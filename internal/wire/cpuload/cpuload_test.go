@@ -52,7 +52,7 @@ func (m *machine) run(g *gauge, share float64, length time.Duration) Shortage {
 	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(7 * time.Millisecond) {
 		g.now()
 	}
-	return g.now()
+	return g.now().shortage
 }
 
 func watched(t *testing.T, failure error, test func(*machine, *gauge)) {
@@ -96,7 +96,7 @@ func TestAnIdleProcessStopsMeasuring(t *testing.T) {
 		if m.readsSoFar() != before {
 			t.Errorf("it measured %d times with nobody asking", m.readsSoFar()-before)
 		}
-		first, later := g.now(), m.run(g, 0.1, time.Second)
+		first, later := g.now().shortage, m.run(g, 0.1, time.Second)
 		if first != Full || later != None {
 			t.Errorf("after the idle time the shortage is %v, and then %v", first, later)
 		}
