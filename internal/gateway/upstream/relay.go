@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
@@ -27,6 +28,8 @@ type Relay struct {
 	Caller   identity.Caller
 	Address  string // the caller's, for the audit log
 	Receiver h2.Receiver
+	// OwnPods says that it is a node's watch of its pods.
+	OwnPods bool
 	// Hold is resume.Options', for a watch. If it is nil, a frame of any size is held.
 	Hold func(bytes int) bool
 	// Server is who answers. If it is set at the Start, that one is tried first. The Receiver may read it while it is told that the answer began.
@@ -39,8 +42,11 @@ type Relay struct {
 	unbegun int
 	owed    bool        // by Server
 	over    func() bool // says that it need not be recalled
-	// toStarting says that it was sent to an apiserver that was starting, and doubted that such a one has forbidden it. The rest of that answer is dropped.
-	toStarting, doubted bool
+
+	toStarting   bool    // Server was starting when it was sent
+	doubted      bool    // Server has forbidden it, and may be wrong. The rest of that answer is dropped
+	informed     *Server // which is asked after such an answer, once at most. Otherwise nil
+	forgetSource func()  // or nil
 
 	mu                    sync.Mutex
 	watch                 *resume.Watch // or nil
@@ -76,6 +82,9 @@ func (r *Relay) startAt(server *Server) {
 	r.Server, r.owed, r.over = server, true, server.recalls[r.Kind].add(r.interrupt)
 	if r.Kind == apicall.Watch {
 		server.watches.open.Add(1)
+	}
+	if r.OwnPods {
+		r.forgetSource = r.set.podSources.add(r.Caller.ID, server)
 	}
 	r.Server.owed[r.Kind].Add()
 	r.Server.transports.Load().poolsOf(r.Caller).relays[r.Kind].start(r)
@@ -181,11 +190,14 @@ func (r *relayReceiver) ended() {
 	if r.Kind == apicall.Watch {
 		r.Server.watches.open.Add(-1)
 	}
+	if r.forgetSource != nil {
+		r.forgetSource()
+	}
 }
 
 func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 	r.settle()
-	r.doubted = status == http.StatusForbidden && (r.toStarting || r.Server.start.underWay())
+	r.doubted = status == http.StatusForbidden && r.doubtsRefusal()
 	if r.doubted {
 		r.Received(nil, last)
 		return
@@ -207,11 +219,28 @@ func (r *relayReceiver) Received(data []byte, last bool) {
 	r.answers.Received(data, last)
 }
 
+// doubtsRefusal reports whether another apiserver must be asked after a 403.
+func (r *relayReceiver) doubtsRefusal() bool {
+	if r.toStarting || r.Server.start.underWay() {
+		return true
+	}
+	if r.informed != nil {
+		return false
+	}
+	r.informed = r.set.podSources.betterInformed(r.Kind, r.Caller, r.Server)
+	return r.informed != nil
+}
+
 func (r *relayReceiver) dropDoubted(bytes int, last bool) {
-	if last {
-		r.Failed(errStarting)
-	} else {
+	switch {
+	case !last:
 		(*Relay)(r).widenCall(bytes)
+	case r.informed == nil || r.informed == r.Server || slices.Contains(r.tried, r.informed):
+		r.Failed(errStarting)
+	default:
+		r.ended()
+		r.doubted = false
+		(*Relay)(r).startAt(r.informed)
 	}
 }
 

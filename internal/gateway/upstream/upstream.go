@@ -1,6 +1,6 @@
 // Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
 //
-// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made, or if that has forbidden it while starting. On one apiserver,
+// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made, or if that has forbidden it and may be ill informed. On one apiserver,
 // an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
 // on a connection that was used before, which no caller's is.
 package upstream
@@ -31,9 +31,10 @@ var ErrUnsent = errors.New("no apiserver could take the request")
 
 // A Set is the apiservers behind a gateway. It is safe for concurrent use.
 type Set struct {
-	servers  []*Server
-	loops    loops
-	resuming resume.Queue
+	servers    []*Server
+	loops      loops
+	resuming   resume.Queue
+	podSources podSources
 }
 
 // loops read the answers to Relays. Each kind has its own, so that no burst of others delays that of a Lease.
@@ -139,6 +140,28 @@ func (s *Set) amongHealthiest(server *Server) bool {
 
 // Send sends a request, whose URL and headers it changes, and returns who has answered. It tries the preferred apiserver first, unless that is nil.
 func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller, preferred *Server) (response *http.Response, from *Server, err error) {
+	response, from, err = s.sendToAny(r, kind, caller, preferred)
+	if err != nil || response.StatusCode != http.StatusForbidden || r.Body != nil && r.GetBody == nil {
+		return response, from, err
+	}
+	informed := s.podSources.betterInformed(kind, caller, from)
+	if informed == nil {
+		return response, from, nil
+	}
+	_ = response.Body.Close() // of which nothing is needed
+	return s.sendToAny(rewound(r), kind, caller, informed)
+}
+
+// rewound returns a request that can be sent again. Any body must have a GetBody.
+func rewound(r *http.Request) *http.Request {
+	r = r.Clone(r.Context())
+	if r.Body != nil {
+		r.Body, _ = r.GetBody() // which is in memory
+	}
+	return r
+}
+
+func (s *Set) sendToAny(r *http.Request, kind apicall.Kind, caller identity.Caller, preferred *Server) (response *http.Response, from *Server, err error) {
 	var tried []*Server
 	for err = ErrUnsent; errors.Is(err, ErrUnsent); tried = append(tried, from) {
 		from = preferred
@@ -148,12 +171,11 @@ func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller, p
 		if from == nil {
 			break
 		}
-		if len(tried) > 0 && r.Body != nil {
-			if r.GetBody == nil {
+		if len(tried) > 0 {
+			if r.Body != nil && r.GetBody == nil {
 				break
 			}
-			r = r.Clone(r.Context())
-			r.Body, _ = r.GetBody() // which is in memory
+			r = rewound(r)
 		}
 		response, err = from.send(r, kind, caller)
 	}
