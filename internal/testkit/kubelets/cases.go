@@ -22,6 +22,8 @@ type Case struct {
 	AgentPath string `json:"agent_path,omitempty"`
 	// AgentsNeverPause overrides the Load's pause between an agent's reads.
 	AgentsNeverPause bool `json:"agents_never_pause,omitempty"`
+	// Reconnect ends all nodes' connections when a Fault would begin.
+	Reconnect bool `json:"reconnect,omitempty"`
 	// Fault begins a fifth of the way into the trouble, and lasts until its end.
 	Fault plane.Fault `json:"fault,omitzero"`
 }
@@ -40,6 +42,7 @@ var troubles = map[string]Case{
 	"uncached-agents":   {Agents: true, AgentPath: "/api/v1/events"}, // of which no apiserver has a cache
 	"custom-agents":     {Agents: true, AgentPath: fleet.WidgetsPath},
 	"getting-agents":    {Agents: true, AgentPath: "/api/v1/namespaces/default", AgentsNeverPause: true},
+	"reconnected-nodes": {Reconnect: true},
 	"frozen-apiservers": {Fault: plane.Fault{Action: plane.Pause, Victim: "apiservers"}},
 	"killed-apiserver":  {Fault: plane.Fault{Action: plane.Kill, Victim: "apiserver"}},
 	"restarted-gateway": {Fault: plane.Fault{Action: plane.Restart, Victim: "gateway"}},
@@ -74,6 +77,7 @@ func ParseCase(text string, flood time.Duration, fault plane.Fault) (c Case, err
 			c.AgentPath, c.AgentsNeverPause = trouble.AgentPath, trouble.AgentsNeverPause
 		}
 		c.Events, c.Rollout, c.Agents = c.Events || trouble.Events, c.Rollout || trouble.Rollout, c.Agents || trouble.Agents
+		c.Reconnect = c.Reconnect || trouble.Reconnect
 	}
 	if c.Fault == (plane.Fault{}) {
 		c.Fault = fault

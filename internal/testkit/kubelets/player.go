@@ -158,6 +158,11 @@ func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time
 		p.nodes.RunAgents(orders)
 	})
 	do(p.hasPods() && !p.OnlyNodes, func() { p.operator.Work(ctx, undone) })
+	do(c.Reconnect, func() {
+		if pause.For(flood, c.Flood/5) {
+			p.nodes.HangUp()
+		}
+	})
 	if c.Fault != (plane.Fault{}) {
 		all.Go(func() error {
 			if !pause.For(flood, c.Flood/5) {

@@ -23,6 +23,7 @@ type balancer struct {
 	fronts []Front
 	// processes is how many balancers share the fronts. Until the next update, each supposes that the others do as it does.
 	processes int64
+	open      openConns
 }
 
 func (b *balancer) update(fronts []Front, processes int) {
@@ -53,10 +54,10 @@ func (b *balancer) choose() []Front {
 func (b *balancer) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
 	for _, front := range b.choose() {
 		if conn, err = new(net.Dialer).DialContext(ctx, network, front.Address); err == nil {
-			break
+			return b.open.add(conn), nil
 		}
 	}
-	return conn, err
+	return nil, err
 }
 
 // Balance tells the nodes' load balancer what has been seen of the fronts.
