@@ -195,3 +195,35 @@ To settle it, the drill must keep a DELETE's 404 apart from a GET's and from a s
 
 The third run could not say whether the nodes' machines or the gateways' held the renewals up, and one machine cannot either, since it has no tunnels. So the same job is played with 30 machines of nodes in place of 20, and the same 12 gateways.
 If the lease p99 stays at seconds, the gateways' links are the limit. The run also shows whether the drill's wrong answer comes back, now that it tells the two 404s apart.
+
+## Fourth run: 66191a0d
+
+**Most of the tail had been the nodes' machines, or Events ahead of renewals.** This build also holds Events back while a gateway's link queues, so the run cannot divide the gain between the two.
+No node was marked, no renewal failed, and no answer was wrong. The drill met 71 [404s of late informers](bugs/a-404-that-deleted-nothing.md), which it would have mistaken before.
+
+| Phase | The limit | Half the parts | Last | Why the last were last |
+|---|--:|--:|--:|---|
+| Register | 27 s | About 50 s | 259 s | Behind the first parts' pods at the gate for arrivals, as before |
+| Start 60,000 pods, from the first registration | 65 s | Not taken | 426 s | The control plane's one apiserver was full, at 150 pods a second |
+| Undo 6,000 pods | 128 s: the scheduler bound 47 a second | Over 130 s | | The scheduler. The one unrelated Deployment never left its queue in 249 s |
+
+| Before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the node | 7 ms | 30 ms | 115 to 254 ms in each 10 s, but 1,073 in the first |
+| At the router | 4 ms | 22 ms, the mean | |
+| An Event | 11 ms | 240 ms | 0.7 to 2.2 s |
+| A healthy pod's status | 30 ms | 320 ms | 0.6 to 1.1 s, and once 7.5 |
+| Events a second | 151,000 offered | **106,000 stored** | |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 50 | 17 | 0 | 9 | 23 | Pods' gets of 81 ms and updates of 123 ms. A quarter of their CPU collected garbage |
+| Gateways, with routers | 22 | 28 | 0 | 7 | 43 | **Their links, which they called full 90% of the time.** Each sent 38 MB a second, and its tunnel took 0.74 of its core |
+| Stores | 14 | 22 | 5 | 20 | 40 | Three hosts, which withheld 66, 31 and 16%. Those had withheld nothing in the test before the run |
+| Nodes | 27 | 23 | 0 | 18 | 32 | Answers to their Events |
+
+- **Events now pay for the link.** They need 16 MB a second of it. I take most of the rest to be EndpointSlices, of which one change is 65 MB for each gateway.
+- **Leaders stayed on starved machines.** The lease leader went silent on the worst, which is the first 10 s. It was later handed the lead again, to spread leaders, though its peers had called it sick. The pods' ordering leader took 22 ms for a commit.
+- **About a fifth of the shared watches were not served,** by their lives at the apiservers. Nodes listed again 400 times a second before any fault.
+- **The lost gateway's 220,000 watches took about 50 s to return,** and the lease p99 was seconds for as long.
+- Two parts watched and checked at the apiserver that was killed, and it was not started again. That explains their failed final reads, and probably the 248,677 undelivered writes and the 472 stale watches.
