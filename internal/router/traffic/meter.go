@@ -48,7 +48,7 @@ type Request struct {
 }
 
 // Tenant returns the name of the request's tenant.
-func (r *Request) Tenant() string { return tenantOf(r.Key) }
+func (r *Request) Tenant() string { return string(tenantOf(r.Key)) }
 
 // A Client is who sent a request. It is asked only if that is logged or traced.
 type Client interface {

@@ -1,13 +1,14 @@
 package traffic
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
@@ -29,10 +30,13 @@ type Tenant struct {
 	Workloads workloads `json:"workloads,omitempty"` // the busiest; from clients too
 }
 
-func tenantOf(key []byte) string { return displayName(etcdwire.Tenant(key)) }
+func tenantOf(key []byte) []byte { return displayName(etcdwire.Tenant(key)) }
 
-func displayName(name []byte) string {
-	return strings.ToValidUTF8(string(name[:min(len(name), maxNameBytes)]), "?")
+func displayName(name []byte) []byte {
+	if name = name[:min(len(name), maxNameBytes)]; !utf8.Valid(name) {
+		return bytes.ToValidUTF8(name, []byte("?"))
+	}
+	return name
 }
 
 // heaviest returns the first n of tenants, by cost.
@@ -56,22 +60,21 @@ func (s *tenantSampler) sample(r *Request, requests uint64) {
 	if rand.Uint64N(weight) != 0 {
 		return
 	}
-	name, workload := tenantOf(r.Key), workloadOf(r.Key[len(etcdwire.Tenant(r.Key)):])
+	var room [maxNameBytes + 1]byte
+	name, workload := tenantOf(r.Key), appendWorkload(room[:0], r.Key[len(etcdwire.Tenant(r.Key)):])
 	weight *= requests
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.counts[name]
+	t := s.counts[string(name)]
 	if t == nil {
 		if s.counts == nil {
 			s.counts = map[string]*Tenant{}
 		}
-		t = &Tenant{Name: name, Workloads: workloads{}}
-		s.counts[name] = t
+		t = &Tenant{Name: string(name), Workloads: workloads{}}
+		s.counts[string(name)] = t
 	}
 	t.Requests += float64(weight)
-	if workload != "" {
-		t.Workloads[workload] += float64(weight)
-	}
+	t.Workloads.add(workload, float64(weight))
 	t.Cost += float64(weight) * float64(r.Ticket.Cost)
 	if r.Outcome.shed() {
 		t.Shed += float64(weight)

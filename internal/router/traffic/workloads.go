@@ -14,9 +14,9 @@ const (
 	longestStem = 58
 )
 
-// workloadOf returns what the name in a tenant's key has in common with those of its workload's other pods, and with their Events'.
+// appendWorkload appends what the name in a tenant's key has in common with those of its workload's other pods, and with their Events'.
 // So the Event shop/cart-7d9f8b6c5-x2k4p.17c3e1a9b2d4f608 gives cart-7d9f8b6c5-*, which names a ReplicaSet.
-func workloadOf(name []byte) string {
+func appendWorkload(to, name []byte) []byte {
 	if dot := bytes.LastIndexByte(name, '.'); dot > 0 && len(name)-dot > 15 && consistsOf(name[dot+1:], "0123456789abcdef") {
 		name = name[:dot] // it was an Event's time
 	}
@@ -25,21 +25,29 @@ func workloadOf(name []byte) string {
 		stem = longestStem
 	}
 	if stem == 0 {
-		return displayName(name)
+		return append(to, displayName(name)...)
 	}
 	if before := bytes.LastIndexByte(name[:stem-1], '-') + 1; before > 0 && consistsOf(name[before:stem-1], "0123456789") {
 		stem = before // it was an indexed Job's index
 	}
-	return displayName(name[:stem]) + "*"
+	return append(append(to, displayName(name[:stem])...), '*')
 }
 
 func consistsOf(text []byte, characters string) bool { return len(bytes.Trim(text, characters)) == 0 }
 
-// workloads are a tenant's requests a second, by workloadOf.
-type workloads map[string]float64
+// workloads are a tenant's requests a second, by workload. They are pointers so that counting a known one allocates nothing.
+type workloads map[string]*float64
+
+func (w workloads) add(name []byte, requests float64) {
+	if sum := w[string(name)]; sum != nil {
+		*sum += requests
+	} else if len(name) > 0 {
+		w[string(name)] = new(requests)
+	}
+}
 
 func (w workloads) busiest(n int) []string {
-	names := slices.SortedFunc(maps.Keys(w), func(a, b string) int { return cmp.Or(cmp.Compare(w[b], w[a]), cmp.Compare(a, b)) })
+	names := slices.SortedFunc(maps.Keys(w), func(a, b string) int { return cmp.Or(cmp.Compare(*w[b], *w[a]), cmp.Compare(a, b)) })
 	return names[:min(n, len(names))]
 }
 
@@ -47,16 +55,17 @@ func (w workloads) busiest(n int) []string {
 func (w workloads) perSecond(seconds float64) workloads {
 	kept := workloads{}
 	for _, name := range w.busiest(maxWorkloads) {
-		kept[name] = w[name] / seconds
+		kept[name] = new(*w[name] / seconds)
 	}
 	return kept
 }
 
 func (w workloads) plus(other workloads) workloads {
 	sum := workloads{}
-	maps.Copy(sum, w)
-	for name, rate := range other {
-		sum[name] += rate
+	for _, part := range []workloads{w, other} {
+		for name, rate := range part {
+			sum.add([]byte(name), *rate)
+		}
 	}
 	return sum
 }
@@ -67,5 +76,5 @@ func (t *Tenant) busiestWorkload() string {
 	if len(names) == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%s (%.0f%%)", printable(names[0]), 100*t.Workloads[names[0]]/t.Requests)
+	return fmt.Sprintf("%s (%.0f%%)", printable(names[0]), *t.Workloads[names[0]]/t.Requests*100)
 }

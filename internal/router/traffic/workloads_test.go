@@ -21,7 +21,7 @@ func TestAWorkloadsPodsAndTheirEventsShareAName(t *testing.T) {
 		"-":                                     "-*",
 		"\xff-1":                                "?-*",
 	} {
-		if got := workloadOf([]byte(name)); got != want {
+		if got := string(appendWorkload(nil, []byte(name))); got != want {
 			t.Errorf("%q gives %q, not %q", name, got, want)
 		}
 	}
