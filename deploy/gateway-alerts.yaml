@@ -72,6 +72,24 @@ groups:
           summary: "The gateway {{ $labels.instance }} forwards watches that it should serve itself"
           runbook: docs/gateway.md#monitoring
 
+      - alert: KeyspaceGatewayLinkFull
+        expr: |
+          rate(keyspace_gateway_link_full_seconds_total[150s]) > 0.5
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link of the gateway {{ $labels.instance }} is full, so it slows Events"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayAuditLost
+        expr: |
+          rate(keyspace_gateway_audit_records_lost_total[150s]) > 0
+        for: 0s
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} loses audit records"
+          runbook: docs/gateway.md#monitoring
+
       - alert: KeyspaceGatewayFull
         expr: |
           keyspace_gateway_room_used_ratio > 0.6 or keyspace_gateway_full_ratio > 0.7

@@ -64,6 +64,8 @@ var alertCases = map[string]alertCase{
 	"KeyspaceGatewayShedding":            after(6*time.Minute, counter(0, 100, gatewayCalls, "event", "shed")),
 	"KeyspaceGatewayNotDirect":           after(6*time.Minute, gauge(`keyspace_gateway_direct{write="update leases"}`, 1, 0)),
 	"KeyspaceGatewayNotServing":          after(6*time.Minute, gauge(`keyspace_gateway_feeds{state="broken"}`, 0, 1)),
+	"KeyspaceGatewayLinkFull":            after(8*time.Minute, counter(0, 0.9, "keyspace_gateway_link_full_seconds_total")),
+	"KeyspaceGatewayAuditLost":           after(10*time.Second, counter(0, 1, "keyspace_gateway_audit_records_lost_total")),
 	"KeyspaceGatewayFull":                after(6*time.Minute, gauge("keyspace_gateway_room_used_ratio", 0.5, 0.7)),
 	"KeyspaceGatewayOutOfRoom":           after(2*time.Minute, gauge("keyspace_gateway_full_ratio", 0.8, 0.95)),
 	"KeyspaceGatewayCertificateExpiring": after(10*time.Second, gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", secondsInAYear, secondsInAYear/20)),

@@ -142,12 +142,14 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 
 // whyForwarded exports the present reason for each kind of write that is not direct.
 func whyForwarded(c *clearance.Clearance) prometheus.CollectorFunc {
-	description := prometheus.NewDesc("keyspace_gateway_forwarding", "1 for the reason that such writes are not direct, as the log gives it.", []string{"write", "because"}, nil)
+	description := prometheus.NewDesc("keyspace_gateway_forwarding", "1 while such writes are not direct, with the reason that the log gives.", []string{"write", "because"}, nil)
 	return func(out chan<- prometheus.Metric) {
 		for _, op := range c.Ops {
+			var because string
 			if _, reason := c.WhyForwarded(op); reason != nil {
-				out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, 1, op.String(), strings.ToValidUTF8(reason.Error(), "?"))
+				because = strings.ToValidUTF8(reason.Error(), "?")
 			}
+			out <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, oneIf(because != ""), op.String(), because)
 		}
 	}
 }
