@@ -16,7 +16,19 @@ const (
 )
 
 // A compactionPlan is the compaction that is due, if any.
-type compactionPlan struct{ due atomic.Pointer[dueCompaction] }
+type compactionPlan struct {
+	due       atomic.Pointer[dueCompaction]
+	keepUntil atomic.Int64 // the time until which a late watcher needs history
+}
+
+// keepHistory takes a router's word that a watcher is late. That lasts through a starved client's pauses.
+func (c *core) keepHistory() {
+	const lasts = 30 * time.Second
+	now := c.now()
+	if c.compactTo.keepUntil.Swap(int64(now+lasts)) < int64(now) {
+		c.Log.Info("a watcher is late, so history may take the memory that the keys leave")
+	}
+}
 
 type dueCompaction struct {
 	revision int64
@@ -40,7 +52,7 @@ func (a *applier) planCompaction() {
 	}
 	a.checkedAt = now
 	store := a.store.Load()
-	store.LimitUnsaved(a.self.Shard.HistoryAge, a.historyMemory(store))
+	store.LimitUnsaved(a.self.Shard.HistoryAge, a.historyMemory(store, true))
 	plan := &a.compactTo
 	if a.stripe != nil {
 		plan = &a.stripe.compactTo
@@ -48,15 +60,17 @@ func (a *applier) planCompaction() {
 	age, bytes, short := a.historyLimits(store)
 	due := dueCompaction{revision: store.CompactionDue(age, bytes)}
 	if due.revision > store.CompactionDue(a.self.Shard.HistoryAge, 0) {
-		// Other classes save lean snapshots, and have no long lists.
-		due.forDisk = short == ofDisk && a.self.Shard.Class.Policy().HistoryTakesSpare
+		forLists := short == ofDisk && a.self.Shard.Class.Policy().HistoryTakesSpare
+		// A flood's history is cut so that its snapshots can be lean. Keeping more takes fresh memory, which slows it, and so waits for a need.
+		forWatcher := int64(now) < a.compactTo.keepUntil.Load()
+		due.forDisk = forLists || forWatcher
 		a.noteCut(short, due.forDisk, store.Stats())
 	}
 	plan.due.Store(&due)
 }
 
 // historyMemory returns the bytes that history may take of memory, or 0 if it need not be limited.
-func (c *core) historyMemory(store *state.Store) (bytes int64) {
+func (c *core) historyMemory(store *state.Store, takesSpare bool) (bytes int64) {
 	if store.Orders() {
 		return 0 // the keys that it may have dropped must not cost the stripes their history
 	}
@@ -70,7 +84,7 @@ func (c *core) historyMemory(store *state.Store) (bytes int64) {
 	)
 	stats := store.Stats()
 	bytes = c.Share().HistoryBytes
-	if spare := max(0, c.Share().BudgetBytes-stats.Used()); c.self.Shard.Class.Policy().HistoryTakesSpare {
+	if spare := max(0, c.Share().BudgetBytes-stats.Used()); takesSpare {
 		bytes += spare
 	} else if latest := store.RetiredIn(floodHistoryAge); latest < calmLogBytes*int64(floodHistoryAge/time.Second) {
 		bytes = min(bytes+spare, max(bytes, store.RetiredIn(calmHistoryAge)))
@@ -84,7 +98,7 @@ func (c *core) historyMemory(store *state.Store) (bytes int64) {
 // historyLimits returns the age and size past which history should be compacted, and what sets them.
 func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64, short shortage) {
 	const leastAge = 2 * time.Second
-	age, bytes = c.self.Shard.HistoryAge, c.historyMemory(store)
+	age, bytes = c.self.Shard.HistoryAge, c.historyMemory(store, c.self.Shard.Class.Policy().HistoryTakesSpare)
 	switch disk := c.account.disks.shard(); {
 	case !disk.tight():
 		return age, bytes, ofMemory

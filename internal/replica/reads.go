@@ -86,6 +86,9 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		case err != nil:
 			return
 		case kind == shardapi.FrameCancel || kind == shardapi.FrameOffers:
+		case q.Op == shardapi.OpKeepHistory:
+			c.keepHistory()
+			r.reply(q, shardapi.Reply{})
 		case q.Op == shardapi.OpVouch && c.vouches(q.Reign):
 			r.reply(q, shardapi.Reply{})
 		case q.Op == shardapi.OpVouch:

@@ -122,7 +122,8 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
-		Source: s.client, Header: s.appendHeader, MoveState: s.readMoveState, EndStale: s.endFencedWatches, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
+		Source: s.client, Header: s.appendHeader, MoveState: s.readMoveState, EndStale: s.endFencedWatches, KeepHistory: s.keepHistory,
+		ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
 	})
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

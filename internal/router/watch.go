@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,11 +14,26 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // watchHistoryBytes returns how much of a shard's changes a router holds for watchers that are behind.
 // What it holds need not cross the network again.
 func watchHistoryBytes(memoryBytes int64) int64 { return min(max(memoryBytes/64, 64<<20), 512<<20) }
+
+// keepHistory tells the leader of each of a flood's groups that a watcher is late. Any that does not hear is told again.
+func (s *shard) keepHistory(ctx context.Context) {
+	if !s.Class.Policy().Floods {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, group := range s.groups {
+		telling.Go(func() { group.Read(ctx, shardclient.Read{Op: shardapi.OpKeepHistory}) })
+	}
+	telling.Wait()
+}
 
 func registerOverflow(metrics prometheus.Registerer, servers []*rpc.Server) {
 	sum := func() (bytes, dropped float64) {

@@ -10,6 +10,7 @@ import (
 
 // A shard whose disk is short compacts early, so that its snapshots fit. That is no reason to end a long list, or the watch
 // that must follow it. So a store goes on serving that history from memory, as unsaved history, for as long as it would have with a larger disk.
+// A flood is compacted early for its snapshots' sake too, and its leader asks for the same while a watcher is late.
 //
 // Unsaved history is no part of the replicated state. No write sees it, no snapshot or hash has it, and a restored store has none.
 // Any other compaction ends it, even one that fails because the revision is compacted already.

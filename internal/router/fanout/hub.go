@@ -54,6 +54,8 @@ type Options struct {
 	MoveState func(context.Context) (shardapi.MoveState, error)
 	// EndStale, unless it is nil, ends the streams that must not be told the revision that has just been read.
 	EndStale func(context.Context) error
+	// KeepHistory, unless it is nil, tells the shard that a watcher is late. It is called about twice a second while one is.
+	KeepHistory func(context.Context)
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
 	ProgressInterval time.Duration
 	// HistoryBytes bounds recent history, and separately what catch-up has read. They
@@ -109,6 +111,7 @@ type Hub struct {
 	feed   feedState
 	gaps   gaps
 
+	lateness lateness
 	lagging  []*watcher // oldest first; may hold watchers that have since closed
 	passed   bool       // the last catch-up read did nothing for the oldest of them
 	lent     history
@@ -145,6 +148,10 @@ func NewHub(o Options) *Hub {
 		h.gaps = gaps{candidates: make(map[*watcher]struct{}), work: newSignal()}
 		h.running.Go(func() { h.gaps.work.serve(ctx, h.tellOfGap) })
 		h.running.Go(func() { h.watchStalls(ctx, source) })
+	}
+	if o.KeepHistory != nil {
+		h.lateness.work = newSignal()
+		h.running.Go(func() { h.tellOfLateness(ctx) })
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
 	for range barrierReaders {
@@ -216,6 +223,7 @@ func (h *Hub) tick(ctx context.Context) {
 			clear(h.needPass)
 		}
 		h.ticks++
+		h.checkLatenessLocked(due)
 		h.recent.trim(h.ticks)
 		h.lent.trim(h.ticks)
 		if h.due = due; h.feedIsLateLocked() {

@@ -95,6 +95,9 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	if rest != 0 {
 		through = rest - 1
 	}
+	if size > 0 {
+		h.lateness.noteRead(through)
+	}
 	if size >= busyBytes && through < h.head {
 		w.busyUntil = h.ticks + busyTicks
 	}

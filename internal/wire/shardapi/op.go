@@ -81,6 +81,7 @@ const (
 	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
 	OpLeasesInParts                  // no body; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
 	OpGets                           // keys, each after its length; replies with an answer for each: see etcdwire.AppendGetResponse
+	OpKeepHistory                    // no body either way; says that a watcher is late. Version 10 answers Malformed
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
