@@ -57,6 +57,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	leading("credit_bytes", "The cost that routers may have outstanding at this leader.", func(g proposer.Gauges) float64 { return g.Credit })
 	leading("credit_target_seconds", "How long this leader lets writes take under overload.", func(g proposer.Gauges) float64 { return g.Target.Seconds() })
 	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(g proposer.Gauges) float64 { return g.DeliveryRate })
+	leading("cpu_shortage_ratio", "How much of their longest waits this striped shard's writes get, since its machine is busy.", func(g proposer.Gauges) float64 { return float64(g.Shortage) })
 	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(g proposer.Gauges) float64 { return g.FollowerLimit })
 
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "overtaken_writes_total", Help: "Writes that this leader had sent again, since a read had come first."}, p.overtakenWrites)
