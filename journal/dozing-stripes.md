@@ -53,3 +53,26 @@ A dozing group writes nothing, so it now looks once a second, and at once when i
 
 The second row was timed before the look at waking was added, which an idle stripe never takes.
 So a stripe's three replicas take 5.7, and its share of the ordering group about 2 more. What is left is about 35 wake-ups a second in each replica, at 45 µs each, for one heartbeat, probe, digest and ping on each connection.
+
+## A silent leader
+
+Nobody is harmed by a missing leader until somebody calls. So what must be quick is the time from a call to its answer, and that needs no quicker beats.
+
+A dozing leader that is called sends a beacon at once. A router that gets none within 100 ms now dials the followers and calls them, for a read as for a write.
+A follower that is woken so tells its leader, as before, and now counts the silence from then, and not from when the next slow beat was due.
+
+With all four leaders of a dozing shard paused, and one run each on a busy machine, `etcdctl` took, in ms, of which about 20 are its start:
+
+| | Bulk: get; put | Normal: get; put |
+|---|---|---|
+| Before | 758; 512 | 457; 689 |
+| After | 384; 347 | 427; 439 |
+
+The script paused them at about the same moment of the beat each time, so the old build's worst, of 2 s for a get, did not show. The simulation tries six moments, and each is within the 450 ms of an idle shard.
+
+## What is left of the cost
+
+A trace of one dozing leader's system calls shows about 200 in each second, nearly all in one burst of 12 ms. There is no hot spot, and each part keeps a promise:
+a probe's commit and report, a ping on each of eight connections, a digest for each peer, three files of certificates and two of the cluster read again, the log's files opened to see that they still exist, and four looks at the disk's room.
+Slower beats would halve it, but the ordering group's state allows a dozing stripe exactly one second more, and old logs must replay by that rule.
+Aligning all processes' beats by the wall clock would let the reports share one commit. It was not tried, since every stripe of a machine would then wake at once beside the lease replica.
