@@ -162,22 +162,13 @@ func (d *directTest) aWriteThatIsBegunAndDeclined(t *testing.T) {
 
 // aFullLog starts gateways whose logs take nothing.
 func (d *directTest) aFullLog(t *testing.T) {
-	defer func(g gateway, node *kubernetes.Clientset, flags []string) {
-		d.gateway, d.node, d.plane.gatewayFlags = g, node, flags
-	}(d.gateway, d.node, d.plane.gatewayFlags)
-	start := func(flags ...string) {
-		d.plane.gatewayFlags = slices.Concat(d.plane.gatewayFlags, flags)
-		g := d.plane.startGateway(d.plane.apiservers...)
-		t.Cleanup(func() { must(t, g.Kill()) })
-		d.gateway, d.node = g, kubernetes.NewForConfigOrDie(&rest.Config{Host: g.url, QPS: -1, TLSClientConfig: d.nodeFiles})
-	}
-	start("--audit-log-path=/dev/full", "--audit-log-maxsize=0", "--audit-log-mode=blocking")
+	d.useNewGateway(t, "--audit-log-path=/dev/full", "--audit-log-maxsize=0", "--audit-log-mode=blocking")
 	d.awaitWays(t, "direct", "direct")
 	if strings.Contains(page(d.gateway.metricsURL), "keyspace_gateway_audit_records_lost_total 0\n") {
 		t.Error("no record is counted as lost")
 	}
 
-	start("--audit-log-mode=blocking-strict")
+	d.useNewGateway(t, "--audit-log-mode=blocking-strict")
 	d.awaitWays(t, ".*failed to store audit event", ".*failed to store audit event")
 	name, admin := fmt.Sprint("event-", d.names.Load()), d.plane.client(0, adminToken)
 	_, err := admin.CoreV1().Events(shop).Get(t.Context(), name, metav1.GetOptions{})

@@ -2,15 +2,20 @@ package kubernetes
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/types"
 	"k8s.io/apiserver/pkg/server/options/encryptionconfig"
 	"k8s.io/apiserver/pkg/storage/value"
 
@@ -40,6 +45,8 @@ func TestDirectIsAuditedAndEncrypted(t *testing.T) {
 	t.Run("RecordsOfATokensUser", s.recordsOfATokensUser)
 	t.Run("AWriteThatIsBegunAndDeclined", s.aWriteThatIsBegunAndDeclined)
 	t.Run("AFullLog", s.aFullLog)
+	t.Run("ASeedThatTheAPIServersCannotDecrypt", s.aSeedThatTheAPIServersCannotDecrypt)
+	t.Run("RenewalsNeedNoAPIServer", s.renewalsNeedNoAPIServer)
 	t.Run("ARotationOfKeys", s.aRotationOfKeys)
 }
 
@@ -123,6 +130,41 @@ func (s *secureTest) aKMSOutage(t *testing.T) {
 		defer plugin.Down.Store(false)
 	}
 	s.checkDirectWrites(t, "first", "old")
+}
+
+// aSeedThatTheAPIServersCannotDecrypt starts a gateway whose key ID is theirs, while their plugin decrypts nothing new.
+func (s *secureTest) aSeedThatTheAPIServersCannotDecrypt(t *testing.T) {
+	s.theirPlugin.CannotDecrypt.Store(true)
+	defer s.theirPlugin.CannotDecrypt.Store(false)
+	s.useNewGateway(t, "--audit-log-path=/dev/null")
+	s.gateway.awaitLog(t, "could not read a value that the gateway had encrypted")
+	s.awaitWays(t, "forwarded", "direct")
+	if strings.Contains(s.gateway.log(t), `"writing directly" write="create events"`) {
+		t.Error("it has written Events directly")
+	}
+}
+
+// renewalsNeedNoAPIServer has an apiserver write last, so that the gateway must decrypt the Lease, and a new namespace.
+func (s *secureTest) renewalsNeedNoAPIServer(t *testing.T) {
+	s.awaitWays(t, "direct", "direct")
+	admin := s.plane.client(0, adminToken)
+	renewed, err := admin.CoordinationV1().Leases(s.lease.Namespace).Patch(t.Context(), directNode, types.MergePatchType, []byte(`{"metadata":{"labels":{"a":"b"}}}`), metav1.PatchOptions{})
+	must(t, err)
+	s.lease = renewed
+	createNamespace(t, admin, "last-words")
+	for _, apiserver := range s.plane.processes {
+		must(t, apiserver.Signal(syscall.SIGSTOP))
+		defer func() { must(t, apiserver.Signal(syscall.SIGCONT)) }()
+	}
+	eventually(t, patience, "a direct Event in the new namespace", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return s.way(t, "event", func() error { return s.createEvent(ctx, "last-words") }) == "direct"
+	})
+	eventually(t, patience, "the gateway to miss the apiservers", func() bool {
+		return !regexp.MustCompile(`keyspace_gateway_apiserver_ready\{.*\} 1`).MatchString(page(s.gateway.metricsURL))
+	})
+	s.awaitWays(t, ".*", "direct")
 }
 
 // aRotationOfKeys has the gateway first ahead of the apiservers, and then behind them.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -104,6 +105,18 @@ func (d *directTest) startGateway() {
 	d.gateway = d.plane.startGateway(d.plane.apiservers...)
 	d.nodeFiles = d.plane.issue("system:node:"+directNode, "system:nodes")
 	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.nodeFiles})
+}
+
+// useNewGateway connects the node to one with more flags, until the test ends.
+func (d *directTest) useNewGateway(t *testing.T, flags ...string) {
+	usual, usualNode, usualFlags := d.gateway, d.node, d.plane.gatewayFlags
+	d.plane.gatewayFlags = slices.Concat(usualFlags, flags)
+	d.gateway = d.plane.startGateway(d.plane.apiservers...)
+	d.node = kubernetes.NewForConfigOrDie(&rest.Config{Host: d.gateway.url, QPS: -1, TLSClientConfig: d.nodeFiles})
+	t.Cleanup(func() {
+		must(t, d.gateway.Kill())
+		d.gateway, d.node, d.plane.gatewayFlags = usual, usualNode, usualFlags
+	})
 }
 
 // file writes a YAML document.

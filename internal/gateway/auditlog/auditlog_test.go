@@ -1,11 +1,16 @@
 package auditlog
 
 import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/spf13/pflag"
@@ -144,4 +149,39 @@ func TestAnUrgentRecordPassesAFlood(t *testing.T) {
 	end(renewal)
 	close(backend.released)
 	flood.Wait()
+}
+
+func TestAStrictWebhookHasARecordBeforeTheRequestProceeds(t *testing.T) {
+	var received atomic.Int64
+	var refuses atomic.Bool
+	webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var list struct{ Items []json.RawMessage }
+		if refuses.Load() || json.NewDecoder(r.Body).Decode(&list) != nil {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+		received.Add(int64(len(list.Items)))
+	}))
+	defer webhook.Close()
+	kubeconfig := filepath.Join(t.TempDir(), "kubeconfig")
+	const form = `{"clusters": [{"name": "a", "cluster": {"server": %q}}], "contexts": [{"name": "a", "context": {"cluster": "a"}}], "current-context": "a"}`
+	err := os.WriteFile(kubeconfig, fmt.Appendf(nil, form, webhook.URL), 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	l, err := open(t, "--audit-webhook-config-file="+kubeconfig, "--audit-webhook-mode=blocking-strict", "--audit-webhook-initial-backoff=1ms")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	var begun []<-chan bool
+	for range 4 * mostTogether {
+		begun = append(begun, begin(newRecord(l, "a", false)))
+	}
+	if slices.ContainsFunc(begun, func(proceeds <-chan bool) bool { return !<-proceeds }) || received.Load() != int64(len(begun)) {
+		t.Errorf("a request has failed, or the webhook has %d records of %d", received.Load(), len(begun))
+	}
+	refuses.Store(true)
+	if <-begin(newRecord(l, "a", true)) {
+		t.Error("a request proceeds with no record")
+	}
 }
