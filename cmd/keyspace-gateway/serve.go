@@ -80,6 +80,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if _, _, err := net.SplitHostPort(o.listen); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
+	limitLibraryLog(o.Log)
 	memory, err := share.MachineMemory()
 	if err != nil {
 		return fmt.Errorf("find how much memory there is: %w", err)
