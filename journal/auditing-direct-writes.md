@@ -1,0 +1,50 @@
+# Auditing direct writes
+
+## The problem
+
+A policy that logs the nodes' Events or Leases had the gateway forward them, and any policy at all did so without `--direct-unaudited`. Forwarding stores about a tenth of a flood.
+
+## How much of the library
+
+| Option | Verdict |
+|---|---|
+| Its filter, `WithAudit` | It needs an `http.Request`, a context and a goroutine for each write, which the gateway has shed. It also encodes the request's object at every level |
+| Our own file and webhook | Quicker, but each mode, rotation and truncation would be ours to keep the same |
+| **Its flags, policy and backends, with records that we fill in** | Chosen |
+
+The gateway's program grew from 82 to 97 MB, since the flags' package imports the whole generic apiserver. `keyspace` links none of it.
+
+Only an apiserver knows two things in a record. The authorizers' reason comes from the review that the gateway makes every 20 s, and a token's UID and extras from the one that it makes of each token.
+
+With a backend, the gateway goes by its copy of the policy, as each apiserver goes by its own. Where the copy logs nothing, it still tests that the apiservers' does not either. It does not test that their level is no higher.
+
+## One log for each request
+
+An apiserver writes `RequestReceived` before it does anything. The gateway may find only from the store's answer that it cannot make a write, and forwarding it then would log that stage twice.
+
+| Option | Verdict |
+|---|---|
+| Write both records after the store has answered | Right for the mode `batch`, and used there. In the others, a crash would leave a stored write with no record, and a strict log could not fail the request |
+| Forward with the same audit ID, as an aggregator does | The simplest, but the first stage is in two logs |
+| Read before each write | It doubles the store's calls, and a race remains |
+| **Log as late as the mode allows, and never forward after that** | Chosen |
+
+The first record is written just before the first swap. By then every doubt about the request's shape has been settled, so nearly all forwarding comes earlier.
+The commonest later surprise is a create whose name exists, after a lost answer. The gateway now words that 409 itself. For the rest it answers 429 with `Retry-After: 0`, logs that, and forwards the node's next such request.
+client-go repeats it at once. The two requests have two IDs, and each is whole in one log.
+
+A write that has waited for a slow log is cleared again before its swap. Otherwise it could pass a revoked role, or use a key that was given up, minutes later.
+
+## Renewals in a flood
+
+A request's steps may not wait, and a backend may. Events' records go through a queue to half as many goroutines as there are cores. Each passes up to 128 to the backends at once, which for a blocking webhook is one POST.
+A renewal's record gets a goroutine of its own. So at the file's lock it waits for at most one record of each of those, and not for thousands.
+
+The backends log each record that they lose. A tester with a full disk saw three lines for each, so all that Kubernetes' libraries log is now limited to a line a second.
+
+## Tests
+
+`TestDirectIsAuditedAndEncrypted` plays 1,200 generated requests straight to real apiservers and again through the gateway, under a policy with each level, `omitStages` and `omitManagedFields`. It compares the records, and counts them.
+They were the same at the first run that got as far as comparing. What we had wrong was the apiserver: 1.34 logs nothing for a `timeout` that it cannot parse, and loses the last record of a patch that is not JSON.
+
+A slow request's record has its total time, as an apiserver's does, but not the parts.
