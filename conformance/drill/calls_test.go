@@ -45,4 +45,7 @@ func TestRestartedApiserversListEverything(t *testing.T) {
 	if f := r.Flows[record.Restarted]; f.Stored != int64(r.Plan.Apiservers*len(plan.Cached())) || f.Stored == 0 {
 		t.Errorf("%d apiservers: %+v", r.Plan.Apiservers, f)
 	}
+	if f := r.Flows[record.PodLists]; f.Stored != int64(r.Plan.Apiservers) {
+		t.Errorf("%d apiservers' lists of pods: %+v", r.Plan.Apiservers, f)
+	}
 }

@@ -49,6 +49,7 @@ const (
 // Their flow's write latency is the time to list and create the watch.
 type Followers struct {
 	Flow     string
+	ListFlow string        // unless it is empty, also gets that time, for a Flow that others share
 	Resource plan.Resource // pods, unless it is set
 	Count    int
 	Prefix   func(i int) string
@@ -147,17 +148,25 @@ func (a *Followers) Run(ctx context.Context) {
 func (a *Followers) Settle(context.Context) {}
 
 func (f *follower) begin(ctx context.Context) {
-	due := f.env.Start.Add(f.From)
-	f.flow.Offer(1, time.Since(due))
+	due, flows := f.env.Start.Add(f.From), []*record.Flow{f.flow}
+	if f.ListFlow != "" {
+		flows = append(flows, f.env.Recorder.Flow(f.ListFlow))
+	}
+	for _, flow := range flows {
+		flow.Offer(1, time.Since(due))
+	}
 	err := f.watch.Start(ctx)
 	for err != nil && time.Since(due) < startLimit && pause.For(ctx, createPause) {
 		f.env.Recorder.Count(ListsBegunAgain, 1)
 		err = f.watch.Start(ctx)
 	}
-	if f.begun = err == nil; f.begun {
-		f.flow.Finish(due, record.Stored, "")
-	} else {
-		f.flow.Finish(due, record.Unknown, "could not list and watch")
+	f.begun = err == nil
+	for _, flow := range flows {
+		if f.begun {
+			flow.Finish(due, record.Stored, "")
+		} else {
+			flow.Finish(due, record.Unknown, "could not list and watch")
+		}
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	Events     = "events"
 	EventGets  = "event gets"           // the first half of each update of an Event
 	Restarted  = "restarted apiservers" // from the restart until a resource is listed and watched
+	PodLists   = "their lists of pods"  // the same for pods alone
 	Quiet      = "quiet tenant"
 	Pods       = "pods"
 	NodeStatus = "node status"

@@ -112,8 +112,10 @@ func (r *Report) Brief() string {
 		fmt.Fprintf(&b, "pods: %s of %.0f/s stored; p99: write %s, delivery %s, to watchers of all %s\n",
 			percent(pods.Success()), r.Plan.PodRate, p99(pods.Write), p99(pods.Delivery), Time(all))
 	}
-	if t := r.Seconds.Flow(record.Restarted); t.Offered > 0 {
-		fmt.Fprintf(&b, "%s: %d of %d lists and watches done, in %s\n", record.Restarted, t.Stored, t.Offered, Time(t.Write.Percentile(100)))
+	for _, flow := range []string{record.Restarted, record.PodLists} {
+		if t := r.Seconds.Flow(flow); t.Offered > 0 {
+			fmt.Fprintf(&b, "%s: %d of %d lists and watches done, in %s\n", flow, t.Stored, t.Offered, Time(t.Write.Percentile(100)))
+		}
 	}
 	fmt.Fprintf(&b, "leases: %s stored; p99: write %s, delivery %s; longest gap %s; gate held: %t\n  floor: %s\n",
 		percent(leases.Success()), Time(r.leaseP99(writes)), Time(r.leaseP99(deliveries)), Time(leases.LongestGap), r.GateHeld, r.Floor())

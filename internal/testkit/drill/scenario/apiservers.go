@@ -37,6 +37,9 @@ func apiserverParts(p *plan.Plan) (parts []Part) {
 			if at := p.RestartApiservers; at > 0 {
 				restarted := watches
 				watches.To, restarted.From, restarted.List, restarted.Flow = at, at, true, record.Restarted
+				if r == plan.Pods {
+					restarted.ListFlow = record.PodLists
+				}
 				part.Actors = append(part.Actors, &restarted)
 			}
 			part.Actors = append(part.Actors, &watches)

@@ -37,7 +37,7 @@ func largestCluster() Scenario {
 			r.CheckTime(report.Target, "the latest pod delivery", podDelivery(r.Seconds, 100), time.Second)
 			r.CheckNone(report.Target, record.Relists, r.Counts[record.Relists])
 			if r.Plan.RestartApiservers > 0 {
-				window{name: "the restart"}.checkAllDone(r, record.Restarted, time.Minute)
+				window{name: "the restart"}.checkAllDone(r, record.PodLists, time.Minute)
 				r.CheckNone(report.Target, actor.ListsBegunAgain, r.Counts[actor.ListsBegunAgain])
 			}
 		},
