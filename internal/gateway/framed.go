@@ -110,6 +110,9 @@ func (f *framed) Sent(bytes int) {
 	if f.unread != nil {
 		f.unread.add(-bytes)
 	}
+	if f.isBulk() && bytes > 0 {
+		f.link.SentBulk(f.stream.Socket(), bytes)
+	}
 	f.relay.Load().Widen(bytes)
 }
 
@@ -169,6 +172,7 @@ func (f *framed) begin(status int, fields []h2.Field, last bool) {
 }
 
 func (f *framed) Received(data []byte, last bool) {
+	f.pauseIfLinkIsFull()
 	if f.Kind == apicall.Watch {
 		f.passEvents(data, last)
 		return

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/linkqueue"
+	"example.com/keyspace.git/internal/gateway/upstream"
 )
 
 const (
@@ -40,6 +41,21 @@ func (f *framed) answerEvent(a apicall.Answer) {
 	f.link.SentEvent(f.stream.Socket(), len(a.Body))
 }
 
+// isBulk reports whether a relayed answer is a list, or a watch that has begun with every object. A node's watch of its own pods is small, and never waits.
+func (f *framed) isBulk() bool {
+	return f.read != nil && (f.Kind == apicall.List || f.Kind == apicall.Watch && !f.caller.Node)
+}
+
+// pauseIfLinkIsFull keeps bulk in its stream until the link has room. The apiserver then stops within the stream's window.
+func (f *framed) pauseIfLinkIsFull() {
+	if f.isBulk() && !f.link.HasRoomForBulk() && f.stream.Pause() {
+		go func() {
+			f.link.AwaitRoomForBulk(upstream.Window(apicall.Watch))
+			f.stream.Unpause()
+		}()
+	}
+}
+
 // A listWriter sends a forwarded list no faster than the link has room for.
 type listWriter struct {
 	http.ResponseWriter
@@ -50,7 +66,7 @@ type listWriter struct {
 
 func (w *listWriter) Write(p []byte) (int, error) {
 	if w.begun {
-		w.link.AwaitRoomForBulk()
+		w.link.AwaitRoomForBulk(len(p))
 	}
 	w.begun = true
 	n, err := w.ResponseWriter.Write(p)

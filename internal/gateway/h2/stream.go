@@ -22,6 +22,7 @@ type Stream struct {
 	announced bool // by Arrived
 	unsent    []byte
 	finished  bool // the taker has given all of its answer
+	paused    bool // see Pause
 	offering  bool // the last Offer has left some bytes
 
 	handler *handler

@@ -146,6 +146,26 @@ func (s *Stream) Flush() {
 	s.conn.out.flush()
 }
 
+// Pause has the stream keep what Write is given, until Unpause. It reports false if the stream was paused already.
+func (s *Stream) Pause() bool {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	was := s.paused
+	s.paused = true
+	return !was
+}
+
+// Unpause sends what the stream has kept, as far as the caller is ready for it.
+func (s *Stream) Unpause() {
+	s.conn.mu.Lock()
+	defer s.conn.unlock()
+	s.paused = false
+	if len(s.unsent) > 0 {
+		s.unsent = s.sendLocked(s.unsent)
+		s.conn.out.flush()
+	}
+}
+
 // Abort finishes a stream whose answer was cut short.
 func (s *Stream) Abort() {
 	s.conn.mu.Lock()
@@ -169,6 +189,9 @@ func (s *Stream) Truncate(delay time.Duration) {
 
 func (s *Stream) sendLocked(data []byte) (rest []byte) {
 	c := s.conn
+	if s.paused && len(data) > 0 && s.err == nil {
+		return data
+	}
 	if s.err == nil {
 		rest = c.sendLocked(s.id, &s.credit, data, s.finished)
 	}

@@ -59,13 +59,15 @@ func (l *Link) SentBulk(to Socket, bytes int) {
 	l.countLocked(bulk, to, bytes)
 }
 
-// AwaitRoomForBulk returns when the link has room for another write of bulk.
-func (l *Link) AwaitRoomForBulk() {
-	l.mu.Lock()
-	if l.waiting[bulk] == 0 && l.admitsLocked(bulk) {
-		l.mu.Unlock()
+// HasRoomForBulk reports whether AwaitRoomForBulk would return at once.
+func (l *Link) HasRoomForBulk() bool { return l.hasRoom(bulk) }
+
+// AwaitRoomForBulk returns when the link has room for another write of bulk. If it has had to wait, it keeps room for so many bytes.
+func (l *Link) AwaitRoomForBulk(bytes int) {
+	if l.hasRoom(bulk) {
 		return
 	}
+	l.mu.Lock()
 	l.addWaitingLocked(bulk, 1)
 	l.mu.Unlock()
 
@@ -76,14 +78,17 @@ func (l *Link) AwaitRoomForBulk() {
 	for !l.admitsLocked(bulk) {
 		l.sleepLocked()
 	}
+	l.window.promise(time.Now(), int64(bytes))
 	l.addWaitingLocked(bulk, -1)
 }
 
 // HasRoomForEvent reports whether the answer to an Event may be sent at once, and then be counted by SentEvent. If not, it is for Hold.
-func (l *Link) HasRoomForEvent() bool {
+func (l *Link) HasRoomForEvent() bool { return l.hasRoom(events) }
+
+func (l *Link) hasRoom(c class) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.waiting[events] == 0 && l.admitsLocked(events)
+	return l.waiting[c] == 0 && l.admitsLocked(c)
 }
 
 // SentEvent counts the answer to an Event.

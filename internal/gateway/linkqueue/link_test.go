@@ -64,7 +64,7 @@ func (n *node) Progress() (poll.Progress, bool) {
 			acknowledged = a.bytes
 		}
 	}
-	return poll.Progress{Acknowledged: acknowledged, InFlight: n.written - acknowledged, ShortestTrip: n.trip}, true
+	return poll.Progress{Acknowledged: acknowledged, Pending: n.written - acknowledged, ShortestTrip: n.trip}, true
 }
 
 // write returns the time until the node has answered. A fifth of all acknowledgements are delayed.
@@ -119,7 +119,7 @@ func (n *network) sendBulk() {
 		to := &node{network: n, trip: nearTrip}
 		to.write()
 		n.link.SentBulk(to, answerBytes)
-		n.link.AwaitRoomForBulk()
+		n.link.AwaitRoomForBulk(0)
 		if n.isMeasuring() {
 			n.writesOfBulk++
 		}
@@ -184,6 +184,20 @@ func TestTroubledNodesHoldNoEventsOnALinkWithRoom(t *testing.T) {
 			}
 		})
 	}
+}
+
+// As behind a tunnel that gathers packets, whose shortest round trip was seen while it was idle.
+func TestADelayThatIsNotTheGatewaysSlowsNoEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodes = 500
+		n := newNetwork(100_000)
+		n.add(nodes, "shop", node{lateBy: 2 * toleratedQueue})
+		n.finish()
+		answered, unhindered := len(n.holds["shop"]), int(nodes*measured/(commitTime+nearTrip))
+		if answered < unhindered*95/100 {
+			t.Errorf("%d Events were answered, of %d", answered, unhindered)
+		}
+	})
 }
 
 func TestEventsAndBulkShareAFullLink(t *testing.T) {

@@ -15,12 +15,19 @@ const (
 	// packetBytes is added to each write, for its packets' headers and acknowledgements. Many links can carry fewer packets than their bandwidth suggests.
 	packetBytes = 3 << 10
 
+	// A delay that remains at the least window is not this gateway's doing. Up to mostForeignDelay of it is tolerated too, and measured again after foreignDelayLife.
+	mostForeignDelay, foreignDelayLife = 12 * time.Millisecond, 10 * time.Second
+	leastMarksToMeasure                = 4
+
+	// A writer may never use the room that it was promised, since its caller is slow.
+	promiseLife = 2 * time.Millisecond
+
 	marksInWindow, mostMarks = 16, 128
 	lookEvery                = 200 * time.Microsecond
 
-	// When so many callers that have just made a request have all yet to acknowledge its answer, the link is at fault, and not they.
-	enoughWitnesses = 8
-	// After this long with no acknowledgement, the marked callers are taken to have vanished. Enough witnesses are given longer.
+	// When so many callers that were heard lately all have a write to acknowledge, the link is at fault, and not they.
+	enoughWitnesses, heardLately = 8, time.Second
+	// After this long with no acknowledgement, the marked callers are taken to have vanished. Each witness adds as much again, and enough of them get witnessPatience.
 	markPatience, witnessPatience = 25 * time.Millisecond, time.Second
 	mostBlind                     = 8
 )
@@ -42,38 +49,46 @@ type window struct {
 	blind                          int
 	hasWaited                      bool // since the size last grew
 	passedAt, adjustedAt, lookedAt time.Time
+
+	promised     int64
+	promisedAt   time.Time
+	foreignDelay time.Duration
+	foreignAt    time.Time // when that was measured
 }
 
 type mark struct {
 	socket       Socket
 	at           time.Time
 	sent         int64 // the window's, with this write
-	before       int64 // the socket's bytes before the marked one
+	before       int64 // the socket's bytes before this write
 	shortestTrip time.Duration
-	witness      bool // it answers a request, and is the only such mark of its socket
+	witness      bool // its caller was heard lately, and it is the only such mark of its socket
 }
 
 // wrote counts a write, and returns what it has cost. isAnswer says that its caller has just asked for it.
 func (w *window) wrote(now time.Time, to Socket, bytes int64, isAnswer bool) (cost int64) {
 	cost = bytes + packetBytes
 	w.sent += cost
+	if !isAnswer {
+		w.promised = max(w.promised-bytes, 0)
+	}
 	isDue := len(w.marks) == 0 || w.sent-w.marks[len(w.marks)-1].sent >= w.limit()/marksInWindow
 	if !isDue && (!isAnswer || !w.seemsFull()) || len(w.marks) >= mostMarks {
 		return cost
 	}
-	witness := isAnswer && !slices.ContainsFunc(w.marks, func(m mark) bool { return m.witness && m.socket == to })
-	if !isDue && !witness {
+	isNew := !slices.ContainsFunc(w.marks, func(m mark) bool { return m.witness && m.socket == to })
+	if !isDue && !isNew {
 		return cost
 	}
 	progress, ok := to.Progress()
-	if !ok || progress.InFlight == 0 && progress.Unsent > 0 { // its caller does not read
+	if !ok {
 		return cost
 	}
 	if len(w.marks) == 0 {
 		w.passed, w.passedAt = w.sent-cost, now
 	}
-	// The mark is on the write's first byte, or on the last that has left the socket, if that is earlier. So the socket's own queue does not count.
-	before := progress.Acknowledged + progress.InFlight - max(bytes-progress.Unsent, 1)
+	witness := isNew && (isAnswer || progress.Silence < heardLately)
+	before := progress.Acknowledged + progress.Pending - max(bytes, 1)
 	w.marks = append(w.marks, mark{to, now, w.sent, before, progress.ShortestTrip, witness})
 	if witness {
 		w.witnesses++
@@ -83,7 +98,20 @@ func (w *window) wrote(now time.Time, to Socket, bytes int64, isAnswer bool) (co
 
 func (w *window) limit() int64 { return min(w.size<<w.blind, mostWindow) }
 
-func (w *window) seemsFull() bool { return len(w.marks) > 0 && w.sent-w.passed >= w.limit() }
+func (w *window) seemsFull() bool {
+	taken := w.promised
+	if len(w.marks) > 0 {
+		taken += w.sent - w.passed
+	}
+	return taken >= w.limit()
+}
+
+// promise keeps room for a write that is about to be made, so that many writers who have waited do not all take the same room.
+func (w *window) promise(now time.Time, bytes int64) {
+	if bytes > 0 {
+		w.promised, w.promisedAt = w.promised+bytes, now
+	}
+}
 
 // isWitnessed reports whether enough callers are behind for it to be the link's doing.
 func (w *window) isWitnessed() bool { return w.witnesses >= enoughWitnesses }
@@ -99,19 +127,22 @@ func (w *window) full(now time.Time) bool {
 
 func (w *window) look(now time.Time) {
 	w.lookedAt = now
+	if now.Sub(w.promisedAt) > promiseLife {
+		w.promised = 0
+	}
+	if now.Sub(w.foreignAt) > foreignDelayLife {
+		w.foreignDelay = 0
+	}
 	acknowledged := w.acknowledgedMarks()
 	if acknowledged > 0 {
-		newest := w.marks[acknowledged-1]
-		if w.hasWaited && !newest.isLate(now) && newest.at.After(w.adjustedAt) {
-			w.size, w.adjustedAt, w.hasWaited = min(w.size+w.size/4, mostWindow), now, false
-		}
+		w.growIfPrompt(now, w.marks[acknowledged-1])
 		w.pass(now, acknowledged)
 		w.blind = 0
 	}
 	if len(w.marks) == 0 {
 		return
 	}
-	patience := markPatience
+	patience := markPatience * time.Duration(1+w.witnesses)
 	if w.isWitnessed() {
 		patience = witnessPatience
 	}
@@ -119,13 +150,26 @@ func (w *window) look(now time.Time) {
 	case now.Sub(w.passedAt) > patience+oldest.shortestTrip:
 		w.pass(now, len(w.marks))
 		w.blind = min(w.blind+1, mostBlind)
-	case w.hasWaited && oldest.isLate(now) && oldest.at.After(w.adjustedAt):
-		kept := float64(oldest.shortestTrip+toleratedQueue/2) / float64(now.Sub(oldest.at)) // which would leave half the tolerated queue
+	case w.hasWaited && w.isLate(now, oldest) && oldest.at.After(w.adjustedAt) && w.size > leastWindow:
+		kept := float64(oldest.shortestTrip+w.foreignDelay+toleratedQueue/2) / float64(now.Sub(oldest.at)) // which would leave half the tolerated queue
 		w.size, w.adjustedAt = max(int64(float64(w.size)*max(kept, leastKept)), leastWindow), now
 	}
 }
 
-func (m mark) isLate(now time.Time) bool { return now.Sub(m.at) > m.shortestTrip+toleratedQueue }
+// growIfPrompt takes the newest acknowledged mark.
+func (w *window) growIfPrompt(now time.Time, newest mark) {
+	switch {
+	case !w.hasWaited || !newest.at.After(w.adjustedAt):
+	case !w.isLate(now, newest):
+		w.size, w.adjustedAt, w.hasWaited = min(w.size+w.size/4, mostWindow), now, false
+	case w.size == leastWindow && len(w.marks) >= leastMarksToMeasure:
+		w.foreignDelay, w.foreignAt = min(now.Sub(newest.at)-newest.shortestTrip, mostForeignDelay), now
+	}
+}
+
+func (w *window) isLate(now time.Time, m mark) bool {
+	return now.Sub(m.at) > m.shortestTrip+w.foreignDelay+toleratedQueue
+}
 
 // acknowledgedMarks counts the marks up to the newest one that is acknowledged.
 func (w *window) acknowledgedMarks() int {

@@ -20,7 +20,7 @@ const eventBytes = 13000
 
 func (w simulatedWrite) Progress() (poll.Progress, bool) {
 	if w.now.Before(w.acknowledged) {
-		return poll.Progress{InFlight: eventBytes, ShortestTrip: w.trip}, true
+		return poll.Progress{Pending: eventBytes, Silence: time.Minute, ShortestTrip: w.trip}, true
 	}
 	return poll.Progress{Acknowledged: eventBytes, ShortestTrip: w.trip}, true
 }

@@ -8,9 +8,10 @@ import (
 
 // Progress is what TCP knows of a socket's output.
 type Progress struct {
-	// Acknowledged counts the bytes that the peer has ever acknowledged, InFlight those that have left since, and Unsent those that have yet to.
-	Acknowledged, InFlight, Unsent int64
-	ShortestTrip                   time.Duration
+	// Acknowledged counts the bytes that the peer has ever acknowledged, and Pending those that have yet to.
+	Acknowledged, Pending int64
+	// Silence is the time since the peer last sent a packet.
+	Silence, ShortestTrip time.Duration
 }
 
 // Progress reports false if the socket has ended or was never adopted, or the system does not tell.
@@ -21,7 +22,7 @@ func (s *Socket) Progress() (Progress, bool) {
 		return Progress{}, false
 	}
 	progress, ok := progressOf(s.file)
-	progress.Unsent += int64(len(s.backlog))
+	progress.Pending += int64(len(s.backlog))
 	return progress, ok
 }
 

@@ -12,5 +12,8 @@ func progressOf(file int) (Progress, bool) {
 		return Progress{}, false
 	}
 	inFlight := max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)
-	return Progress{int64(info.Bytes_acked), inFlight, int64(info.Notsent_bytes), time.Duration(info.Min_rtt) * time.Microsecond}, true
+	return Progress{
+		Acknowledged: int64(info.Bytes_acked), Pending: inFlight + int64(info.Notsent_bytes),
+		Silence: time.Duration(info.Last_ack_recv) * time.Millisecond, ShortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+	}, true
 }

@@ -105,7 +105,7 @@ func (s *sender) work(hasOnlyCore bool) {
 		sent := a.turn()
 		if sent > 0 {
 			s.link.SentBulk(a.stream.Socket(), sent)
-			s.link.AwaitRoomForBulk()
+			s.link.AwaitRoomForBulk(0) // the workers are few, and may have nothing more to send
 		}
 		if time.Since(rested) < workFor {
 			continue
