@@ -15,6 +15,9 @@ import (
 const (
 	crowdedConnCalls = 16
 	leastLeadBytes   = 1 << 20
+	// While backlogReplies large ones wait, the client has asked for more than it can take, and is slow to read whatever it is sent.
+	// The lead is then one part in backlogParts. See journal/small-reads-beside-wide-ones.md.
+	backlogReplies, backlogParts = 8, 8
 	// A distant client may be sent this many bytes a second, whatever its round trip.
 	leadRate = 1 << 30
 	// leadPing marks the payload of such a ping, whose other bits say how many bytes came before it.
@@ -25,16 +28,24 @@ const (
 type lead struct {
 	sent, pinged, read uint64
 	most               uint64 // 0 until it is first needed
+	backlog            bool   // it changes only before turns are taken, so that a ping follows
+}
+
+func (l *lead) limit() uint64 {
+	if l.backlog {
+		return l.most / backlogParts
+	}
+	return l.most
 }
 
 func (t *transport) crowded() bool { return t.openCalls.Load() >= crowdedConnCalls }
 
-func (l *lead) usedUp() bool { return l.most > 0 && l.sent-l.read >= l.most }
+func (l *lead) usedUp() bool { return l.most > 0 && l.sent-l.read >= l.limit() }
 
 // pingLeadLocked follows each write's turns. It pings four times in each lead, so a lead that is used up always has one under way.
 func (t *transport) pingLeadLocked() {
 	l := &t.turns.lead
-	if l.sent == l.pinged || l.sent-l.pinged < l.most/4 {
+	if l.sent == l.pinged || l.sent-l.pinged < l.limit()/4 {
 		return
 	}
 	l.pinged = l.sent

@@ -115,20 +115,26 @@ func TestSmallReplyWaitsForNoRoundOfManyLargeOnes(t *testing.T) {
 }
 
 func TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader(t *testing.T) {
-	const replies, smallID = 4 * crowdedConnCalls, 8*crowdedConnCalls + 1
+	t.Run("a few", func(t *testing.T) { expectLead(t, backlogReplies-1, leastLeadBytes) })
+	t.Run("a backlog", func(t *testing.T) { expectLead(t, 4*crowdedConnCalls, leastLeadBytes/backlogParts) })
+}
+
+// expectLead gives so many large replies on a crowded connection, and checks how much of them is sent before any ping is answered.
+func expectLead(t *testing.T, replies, leadBytes int) {
+	const open, smallID = 4 * crowdedConnCalls, 8*crowdedConnCalls + 1
 	server := startPlainServer(t)
 	c := dialRaw(t, server.address)
 	c.setWindow(maxWindow)
-	do(c.WriteWindowUpdate(0, 1<<30))
 	var calls []*Call
-	for i := range uint32(replies) {
+	for i := range uint32(open) {
 		c.call(2*i+1, methodHold, nil)
 		calls = append(calls, await(t, server.held))
 	}
 	large := randomBytes(1, 200_000)
-	for _, call := range calls {
+	for _, call := range calls[:replies] {
 		call.ReplyOwned([][]byte{large}, nil)
 	}
+	do(c.WriteWindowUpdate(0, 1<<30))
 	received, ended, pings := 0, 0, [][8]byte(nil)
 	readFrame := func() (isSmall bool) {
 		switch f := readUntil[http2.Frame](c, nil).(type) {
@@ -144,13 +150,13 @@ func TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader(t *testing.T) {
 		}
 		return false
 	}
-	for received < leastLeadBytes {
+	for received < leadBytes {
 		readFrame()
 	}
 	c.call(smallID, methodEcho, []byte("small"))
 	for !readFrame() {
 	}
-	if received > leastLeadBytes+2*maxFrameBytes {
+	if received > leadBytes+2*maxFrameBytes {
 		t.Errorf("%d bytes came before the small reply, though no ping had been answered", received)
 	}
 
@@ -163,6 +169,9 @@ func TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader(t *testing.T) {
 	}
 	if want := replies*len(framed(large)) + len(framed([]byte("small"))); received != want {
 		t.Errorf("%d of %d bytes came", received, want)
+	}
+	for _, call := range calls[replies:] {
+		call.Reply()
 	}
 }
 

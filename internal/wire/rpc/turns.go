@@ -44,6 +44,7 @@ func (q *turns) giveTurn() (length int, long bool) {
 
 // takeTurnsLocked lets the queued streams add a frame each, round and round.
 func (t *transport) takeTurnsLocked() {
+	t.turns.lead.backlog = t.turns.long.length >= backlogReplies
 	for room := t.outputLimitLocked(t.pacer.Burst(turnBytes)); room > 0 && t.sendWindow > 0 && t.turns.ready(); {
 		length, long := t.turns.giveTurn()
 		if long && t.crowded() {
@@ -55,9 +56,13 @@ func (t *transport) takeTurnsLocked() {
 }
 
 // ring is a first-in, first-out queue of streams, linked through the streams.
-type ring struct{ first *stream }
+type ring struct {
+	first  *stream
+	length int
+}
 
 func (r *ring) push(s *stream) {
+	r.length++
 	if r.first == nil {
 		r.first, s.next, s.prev = s, s, s
 		return
@@ -67,6 +72,7 @@ func (r *ring) push(s *stream) {
 }
 
 func (r *ring) remove(s *stream) {
+	r.length--
 	switch {
 	case s.next == s:
 		r.first = nil
