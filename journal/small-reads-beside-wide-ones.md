@@ -46,3 +46,18 @@ The ring alone gained nothing with CoreDNS, since the first line hid it. `TestSm
 They waited in one more line, and put one more linearizable read each on the shard that must be spared. So a critical shard now has no tries, and its narrow lists still wait behind the wide ones of their flow.
 
 A replica of the last release does not decline, and answers the try with a page. The router drops that and reads the list in turn, so during an upgrade a crowd of lists reads its first pages twice.
+
+## The slowest lookups
+
+On eight quiet cores the median lookup took 23, 24 and 23 ms, but the p99 was 75, 74 and 67. A CoreDNS that has 400 replies to decode reads the megabyte in its socket slowly, and a lookup is two calls.
+So we varied the lead, on four cores of a busy machine. Each row is one run of 15 s, and times are the median and p99 in ms.
+
+| Lead | One name | With no store | At a second CoreDNS | Wildcards answered |
+|---|---|---|---|--:|
+| 1 MiB, twice | 33 / 102; 46 / 137 | 3 / 32; 5 / 62 | 11 / 36; 12 / 38 | 13,223; 9,704 |
+| 256 KiB | 23 / 72 | 1 / 18 | 16 / 57 | 8,890 |
+| 128 KiB | 13 / 47 | 1 / 12 | 9 / 40 | 8,573 |
+| **128 KiB while eight large replies wait** | 13 / 43 | 1 / 12 | 9 / 39 | 8,420 |
+
+The lookups then take what they take on a connection of their own. The price is up to a third of the wildcards, which are still twice etcd's.
+A short lead for every crowded connection would slow a busy apiserver's one long list to 128 KiB for each ping that it answers. Such a list has one large reply waiting, and keeps its megabyte.

@@ -9,12 +9,14 @@ import (
 
 // To a router, a few lost packets in a row look like a cut, and among many routers that is always happening to one.
 // A move of leadership holds up the writes of all. So the more routers reach the leader for each that does not,
-// the longer a complaint about it must last before it counts. See journal/bugs/one-routers-losses-moved-the-leader.md.
+// the longer a complaint about it must last before it counts. It must also last if this replica loses packets to that router too,
+// since the next leader would then do no better. See journal/bugs/one-routers-losses-moved-the-leader.md.
 const (
 	fewRouters         = 8 // or fewer are believed at once
 	patienceEachRouter = 100 * time.Millisecond
 	// mostPatience outlasts the third time that TCP sends a packet again, which is 1.4 s after the first.
 	mostPatience = 1500 * time.Millisecond
+	lossCounts   = 10 * time.Second
 	// A router repeats its complaint well within this time.
 	complaintLasts = 400 * time.Millisecond
 )
@@ -36,7 +38,10 @@ func (k *complaint) repeat(term uint64, now time.Duration) {
 	k.until = now + complaintLasts
 }
 
-func complaintPatience(routers, complaining int) time.Duration {
+func complaintPatience(routers, complaining int, lossy bool) time.Duration {
+	if lossy {
+		return mostPatience
+	}
 	return min(patienceEachRouter*time.Duration(max(routers-fewRouters, 0))/time.Duration(complaining), mostPatience)
 }
 
@@ -69,5 +74,5 @@ func (c *core) heedsComplaintLocked(from *router, term uint64) bool {
 			complaining++
 		}
 	}
-	return now-from.complaint.since >= complaintPatience(len(c.routers), complaining)
+	return now-from.complaint.since >= complaintPatience(len(c.routers), complaining, from.conn.LostWithin(lossCounts))
 }

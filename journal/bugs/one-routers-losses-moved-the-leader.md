@@ -24,6 +24,10 @@ five replicas and 28 routers, a round trip of 2 ms, 1,000 renewals a second for 
 
 Complaints about other replicas count at once, since they only choose the successor.
 
+**That was not enough.** With four routers, of which two lose a fifth of their packets, the five groups of a striped shard changed leaders 35 and 37 times in 20 s, and the sick routers sent their clients away.
+We came on that while tracing the slowest lists. No move can help such a router, and each follower can tell, since it loses packets to that router itself.
+So a follower that has lost one in the last 10 s waits the whole 1.5 s. Two runs then had 3 and 4 moves, and no client lost its connection.
+
 **Cost.** Where one machine of many is cut off from the leader alone, its writes wait up to 1.85 s, and not 0.35. A gateway turns to other machines' routers after 100 ms.
 
-**Test.** `TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint`.
+**Tests.** `TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint` and `TestOnlyAComplaintThatAMoveWouldCureCountsAtOnce`. No test loses real packets and counts moves.

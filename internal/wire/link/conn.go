@@ -72,6 +72,7 @@ type Conn struct {
 	packed frameReader // what is left of the last pack
 	open   atomic.Bool // set once the handshake is over
 	packs  atomic.Bool
+	lostAt atomic.Int64 // counted from epoch, or 0
 	intake intake
 	wake   chan struct{}
 	closed chan struct{}

@@ -24,9 +24,17 @@ var (
 func (c *Conn) noteLossesLocked() {
 	resent := c.Resent()
 	if resent > c.resent {
+		now := time.Since(epoch)
 		c.resent = resent
-		lossyUntil.Store(int64(time.Since(epoch) + lossyFor))
+		c.lostAt.Store(int64(now))
+		lossyUntil.Store(int64(now + lossyFor))
 	}
+}
+
+// LostWithin reports whether a packet to another machine has been lost in so long a time. It learns of that within a second.
+func (c *Conn) LostWithin(d time.Duration) bool {
+	at := time.Duration(c.lostAt.Load())
+	return at != 0 && time.Since(epoch)-at < d
 }
 
 // needsTrailingPingLocked reports whether the write that has just been made does.
