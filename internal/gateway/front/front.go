@@ -116,6 +116,9 @@ func (s *Server) greet(tcp net.Conn) {
 	peer.IP, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // which is TCP's
 	peer.Leaving, peer.sendAway = context.WithCancel(s.leaving)
 	peer.socket = &socket{Socket: poll.Socket{Conn: tcp}, peer: peer, closed: sync.OnceFunc(func() {
+		if peer.unused.Load() {
+			s.places.Spare()
+		}
 		peer.sendAway()
 		s.peers.Delete(peer)
 		s.strangers.remove(peer)
@@ -126,6 +129,7 @@ func (s *Server) greet(tcp net.Conn) {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this
 		return
 	}
+	s.places.Finished()
 	if conn.ConnectionState().NegotiatedProtocol == "h2" {
 		s.serveTwo(peer, conn)
 		return
@@ -155,9 +159,13 @@ func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
 	// A ReverseProxy aborts an answer that was cut short only if the context has a server.
 	values := context.WithValue(context.WithValue(context.Background(), http.ServerContextKey, s.http), peerKey{}, peer)
 	peer.speaksTwo = true
+	peer.unused.Store(true)
 	two := h2.New(values, conn, &peer.socket.Socket, h2.Options{
 		Handler: s.Handler, MostHeaderBytes: mostHeaderBytes, Patience: idleTimeout, Log: s.Log,
-		Take:   func(head h2.Head) h2.Taker { return s.Take(peer, head) },
+		Take: func(head h2.Head) h2.Taker {
+			peer.unused.Store(false)
+			return s.Take(peer, head)
+		},
 		Closed: peer.socket.closed,
 	})
 	s.peers.Store(peer, nil)

@@ -30,6 +30,7 @@ type Peer struct {
 	sendAway  context.CancelFunc
 	account   atomic.Uint64 // of a known caller on it, or 0
 	speaksTwo bool
+	unused    atomic.Bool // it speaks HTTP/2, and has sent no request yet
 	socket    *socket
 	strangers *strangers
 	place     atomic.Pointer[list.Element] // among those, or nil

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -21,6 +22,7 @@ type Places struct {
 	free         int
 	begun, fresh list.List // of *Greeting, the next first
 	turns        int       // that fresh ones have had
+	spares       spares
 }
 
 // A Greeting is one handshake. It has a place while it computes, and none while it waits for its peer.
@@ -51,6 +53,10 @@ func (g *Greeting) Read(peer io.Reader, b []byte) (int, error) {
 	}
 	if err != nil {
 		return 0, err
+	}
+	// With one core, a crowd would otherwise find the place free one after another, and queue before all the process's other work.
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.Gosched()
 	}
 	return n, nil
 }
@@ -91,6 +97,7 @@ func (g *Greeting) Leave() {
 		return
 	}
 	g.placed = false
+	p.dropSparesLocked()
 	queue, first := &p.begun, p.begun.Front()
 	if oldest := p.fresh.Back(); first == nil && oldest != nil {
 		queue, first, p.turns = &p.fresh, p.fresh.Front(), p.turns+1
@@ -112,7 +119,11 @@ func (p *Places) DropOldest() (dropped bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if dropped = p.fresh.Len() > 0; dropped {
-		p.fresh.Remove(p.fresh.Back()).(*Greeting).called <- context.Canceled
+		p.dropOldestLocked()
 	}
 	return dropped
+}
+
+func (p *Places) dropOldestLocked() {
+	p.fresh.Remove(p.fresh.Back()).(*Greeting).called <- context.Canceled
 }

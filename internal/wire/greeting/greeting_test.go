@@ -2,7 +2,10 @@ package greeting
 
 import (
 	"context"
+	"runtime"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,5 +41,65 @@ func TestHandshakesThatHaveBegunComeFirstAndThenTheNewest(t *testing.T) {
 				t.Errorf("they came in the order %v, and left %d places", order, p.free)
 			}
 		})
+	}
+}
+
+func TestWaitingHandshakesAreDroppedOnlyWhileMostAreSpare(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		finished, unused int
+		dropped          bool
+	}{{"nodes with many watches", 1000, 900, true}, {"different clients", 1000, 300, false}, {"a few checks", 10, 10, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			p := NewPlaces(1)
+			for i := range c.finished {
+				p.Finished()
+				if i*c.unused/c.finished < (i+1)*c.unused/c.finished {
+					p.Spare()
+				}
+			}
+			first := p.Greet(nil)
+			if first.enter() != nil {
+				t.Fatal("a free place was refused")
+			}
+			wait := func() chan error {
+				result := make(chan error, 1)
+				go func() {
+					g := p.Greet(nil)
+					result <- g.enter()
+					g.Leave()
+				}()
+				synctest.Wait()
+				return result
+			}
+			old := wait()
+			time.Sleep(sparePatience)
+			recent := wait()
+			first.Leave()
+			if oldErr, recentErr := <-old, <-recent; (oldErr != nil) != c.dropped || recentErr != nil {
+				t.Errorf("after %s, an old handshake ends with %v, and a new one with %v", c.name, oldErr, recentErr)
+			}
+		})
+	}
+}
+
+func TestOnOneCoreACrowdWaitsForPlacesAndNotForTheCore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const crowd = 100
+	p, mostWaiting := NewPlaces(1), 0
+	var all sync.WaitGroup
+	for range crowd {
+		all.Go(func() {
+			g := p.Greet(nil)
+			defer g.Leave()
+			_, _ = g.Read(strings.NewReader("hello"), make([]byte, 5))
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			mostWaiting = max(mostWaiting, p.fresh.Len())
+		})
+	}
+	all.Wait()
+	if mostWaiting < crowd/4 {
+		t.Errorf("at most %d of %d handshakes waited for a place", mostWaiting, crowd)
 	}
 }
