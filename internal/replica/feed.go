@@ -7,6 +7,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/cpuload"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -24,10 +25,14 @@ func (c *core) commitsCanWait() bool {
 }
 
 // pushSpacing returns the least time between pushes to one router of a striped shard. The replica then sends about 4,000 a second
-// to all of them. It is 0 for a few routers, since a sleep takes a millisecond at least.
+// to all of them, or four times that with CPU to spare. It is 0 for a few routers, since a sleep takes a millisecond at least.
 func (c *core) pushSpacing() time.Duration {
 	const pushesPerMillisecond, longest = 4, 20 * time.Millisecond
-	return min(time.Duration(c.pushes.Load()/pushesPerMillisecond)*time.Millisecond, longest)
+	spacing := min(time.Duration(c.pushes.Load()/pushesPerMillisecond)*time.Millisecond, longest)
+	if spacing == 0 {
+		return 0
+	}
+	return cpuload.Now().Between(spacing/4, spacing).Truncate(time.Millisecond)
 }
 
 // pageSpacing returns the least time between a feed's pages while writes overlap.

@@ -20,20 +20,28 @@ func (p *process) placement() (placement consensus.Placement) {
 	return placement
 }
 
-// latenessOfMachineLocked lets a busy group of a striped shard move its leader from a machine whose room is taken to ones with ample room.
-// The slowest group sets the whole shard's rate, and ticks can be on time while a host withholds half of the cores.
-func (c *core) latenessOfMachineLocked(n *consensus.Node) int {
-	if c.stripe == nil && !c.proposer.Orders() || n.Idle() {
+// slownessLocked is unknown while the group is idle, since measuring would wake the process.
+func (c *core) slownessLocked(n *consensus.Node) consensus.Slowness {
+	if n.Idle() {
 		return 0
 	}
-	switch cpuload.RoomNow() {
-	case cpuload.Taken:
-		return consensus.CrowdedLateness
-	case cpuload.Middling:
-		return consensus.MiddlingLateness
-	default:
+	return slownessOf(cpuload.RoomNow(), c.self.Shard.Class.Policy().Protected)
+}
+
+// slownessOf leaves other processes out for a protected shard, which has the first call on its machine's cores.
+func slownessOf(room cpuload.Room, protected bool) consensus.Slowness {
+	// A leader leaves a taken machine, but not for a busy one.
+	const taken, busy = 50, consensus.SlowMachine - 2
+	withheld := max(consensus.Slowness(100*room.Withheld), 1)
+	switch {
+	case !room.Known:
 		return 0
+	case room.Taken && !protected:
+		return max(withheld, taken)
+	case room.Busy && !protected:
+		return max(withheld, busy)
 	}
+	return withheld
 }
 
 // sick returns, on a leader, what is slow on each replica that does not keep up.

@@ -113,7 +113,8 @@ func (c *core) tickLoop() {
 			if c.stripe != nil {
 				c.stripe.lookOutLocked(n, c.now())
 			}
-			n.Late(max(int(consensus.StarvedLateness*c.ticks.waited(c.now(), c.self.Shard.Wide())/starved), c.latenessOfMachineLocked(n)))
+			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now(), c.self.Shard.Wide()) / starved))
+			n.SetSlowness(c.slownessLocked(n))
 			if now := c.now(); now-measuredAt >= tripEvery {
 				measuredAt = now
 				c.measureTripsLocked(n, now)

@@ -37,6 +37,7 @@ type Message struct {
 
 	DiskTicks, ApplyTicks int           // the ages of the sender's oldest jobs
 	Lateness              int           // see Node.Late
+	Slowness              Slowness      // of a follower's machine. It must be 0 for a peer from before cluster version 11
 	Distance              time.Duration // its round trip to a quorum, or 0 if that is not known
 	Unreached             Set           // replicas that its routers cannot reach
 	Mileages              Mileages
@@ -99,11 +100,15 @@ const (
 	fillMessage
 	mileagesPrefix // and then one of the others
 	tailMessage
+	slownessPrefix // and then one of the others
 )
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
 	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, m.Held, m.QuorumHeld, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Distance.Microseconds()), uint64(m.Unreached)), m.Proven, m.BehindGap, m.Idle, m.Drowsy)
+	if m.Slowness > 0 {
+		b = codec.AppendUint(append(b, slownessPrefix), uint64(m.Slowness))
+	}
 	if len(m.Mileages) > 0 {
 		b = m.Mileages.append(append(b, mileagesPrefix))
 	}
@@ -161,6 +166,9 @@ func ParseMessage(b []byte) (Message, error) {
 		Distance: time.Duration(r.Uint()) * time.Microsecond, Unreached: Set(r.Uint()), Proven: r.Bool(), BehindGap: r.Bool(), Idle: r.Bool(), Drowsy: r.Bool(),
 	}
 	kind := r.Byte()
+	if kind == slownessPrefix {
+		m.Slowness, kind = Slowness(r.Uint()), r.Byte()
+	}
 	if kind == mileagesPrefix {
 		m.Mileages, kind = readMileages(&r), r.Byte()
 	}

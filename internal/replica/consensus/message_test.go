@@ -12,7 +12,7 @@ import (
 )
 
 var plainMessages = []Message{
-	{From: 1, History: wal.History{Epoch: 2, ID: 7}, Applied: 3, DiskTicks: 8, ApplyTicks: 9, Lateness: 300, Unreached: 6, Proven: true, Resigned: 4},
+	{From: 1, History: wal.History{Epoch: 2, ID: 7}, Applied: 3, DiskTicks: 8, ApplyTicks: 9, Lateness: 300, Slowness: 40, Unreached: 6, Proven: true, Resigned: 4},
 	{From: 1, Proven: true, Idle: true, Roll: 5, Present: 6},
 	{From: 1, Leap: &Leap{Term: 1, Roster: 2, To: Position{3, 4}}},
 	{From: 1, Leap: &Leap{Term: 1, Roster: 2, To: Position{3, 4}, Members: roster.Of([]uint64{1, 3}, []uint64{10})}},

@@ -285,6 +285,7 @@ func (n *Node) Step(m Message) {
 	from.applied, from.proven, from.unreached, from.drowsy = m.Applied, m.Proven, m.Unreached, m.Drowsy
 	from.held, from.behindGap, n.quorumHeld = m.Held, m.BehindGap, max(n.quorumHeld, m.QuorumHeld)
 	from.diskTicks, from.applyTicks, from.lateness, from.distance = m.DiskTicks, m.ApplyTicks, m.Lateness, m.Distance
+	from.slowness = m.Slowness
 	n.learnCommit(Position{Term: m.AppliedTerm, Index: m.Applied})
 	switch {
 	case m.Raft.GetType() == raftpb.MsgSnap:
@@ -498,6 +499,9 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
 	m.AppliedTerm, m.Lateness, m.Distance = n.applied.Term, n.examiner.lateness, n.examiner.distance
+	if n.role == raft.StateFollower {
+		m.Slowness = n.examiner.slowness
+	}
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.reach.unreached()
 	m.Held, m.QuorumHeld, m.BehindGap, m.Mileages = n.held(), n.quorumHeld, n.behindGap(), n.odometer.told
 	m.Idle, m.Drowsy = n.idle && n.role == raft.StateLeader, n.dozing || n.role != raft.StateLeader && n.drowsy()

@@ -10,7 +10,7 @@ import (
 // In order of urgency:
 //
 //   - It is sick and has stalled, or routers cannot reach it: at once. If it is stranded, any replica that is not will do.
-//   - It is sick, far from its peers, or in a critical shard's way: after the cooldown.
+//   - It is sick, far from its peers, on a slow machine, or in a critical shard's way: after the cooldown.
 //   - Another replica is better placed: after spreadFactor cooldowns, or after one if the shard has only just started.
 //
 // The cooldown is how long the successor must have been healthy under this leader, so leadership does not
@@ -80,6 +80,8 @@ func (p *policy) tickPolicy() {
 		p.handOverAfter(p.cooldown(), slices.Concat(p.Better, p.members.voters), string(illness))
 	case p.examiner.isFar(p.id):
 		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better, p.members.voters), "it is far from its peers")
+	case len(p.examiner.onQuickerMachines()) > 0:
+		p.handOverAfter(p.cooldown(), p.examiner.onQuickerMachines(), "its machine is much slower than that one")
 	case p.InTheWay:
 		p.handOverAfter(p.cooldown(), p.examiner.near(p.Better), "to leave this machine to a critical shard")
 	case !p.followed:

@@ -41,7 +41,7 @@ type chart struct {
 	fadedAt uint64 // the index that it had applied when peak last fell
 
 	illness Illness
-	wellAt  int // since when it has been answering, reached by all routers and not ill
+	wellAt  int // since when it has been answering, reached by all routers, not ill and not on a much slower machine
 
 	// The leader had applied index mark at markedAt. Both move on once the replica has applied it too,
 	// so their age shows how far behind it is.
@@ -55,6 +55,7 @@ type examiner struct {
 	reach *reach
 
 	charts         map[uint64]*chart
+	slowness       Slowness
 	circling       circling
 	lateness       int           // see Late
 	distance       time.Duration // Message.Distance
@@ -111,7 +112,7 @@ func (x *examiner) examine() {
 		} else if c.score == 0 {
 			c.illness = ""
 		}
-		if c.illness != "" || x.reach.isUnreached(id) {
+		if c.illness != "" || x.reach.isUnreached(id) || x.onSlowerMachine(id) {
 			c.wellAt = x.now
 		}
 	}

@@ -5,11 +5,8 @@ package consensus
 const (
 	// StarvedLateness is the average from which a leader may be starved. One late tick counts for at most mostLateness.
 	StarvedLateness = 256
-	// A leader that is always CrowdedLateness is starved beside peers that are on time, but not beside those that are MiddlingLateness.
-	CrowdedLateness, MiddlingLateness = StarvedLateness * 3 / 2, StarvedLateness / 2
-
-	mostLateness = 6 * StarvedLateness
-	latenessSpan = 16 // ticks
+	mostLateness    = 6 * StarvedLateness
+	latenessSpan    = 16 // ticks
 
 	starvedFactor = 4 // by which its peers must be less late
 )

@@ -50,6 +50,7 @@ type peer struct {
 	drowsy                bool
 	compared              bool // its mileages, at least once
 	diskTicks, applyTicks int  // the ages of its oldest jobs
+	slowness              Slowness
 	lateness              int
 	distance              time.Duration
 	unreached             Set // by its routers

@@ -42,6 +42,7 @@ type machine struct {
 	clockOffset time.Duration
 	tickEvery   time.Duration
 	syncTakes   time.Duration
+	slowness    consensus.Slowness
 	lateness    int // of its ticks: see consensus.Node.Late
 
 	// The faults in force.

@@ -152,6 +152,7 @@ func (p *process) tick() {
 	}
 	p.slept = 0
 	p.node.Late(p.lateness)
+	p.node.SetSlowness(p.slowness)
 	p.node.Tick()
 	p.proposer.WatchFollowers(p.node, p.log.BytesThrough, p.monotonic())
 }

@@ -201,29 +201,39 @@ func TestStarvedFollowersSoonStopDeposingLeadersThatTheLoadSilences(t *testing.T
 	})
 }
 
-func TestLeadershipLeavesACrowdedMachineOnlyForAmpleRoom(t *testing.T) {
-	eachBusyShard(t, func(w *world, crowded *machine, seed uint64) {
-		setOthers := func(lateness int) {
-			for _, m := range w.machines[1:] {
-				m.lateness = lateness
-			}
+func TestLeadershipLeavesASlowMachineOnlyForAMuchQuickerOne(t *testing.T) {
+	eachBusyShard(t, func(w *world, slow *machine, seed uint64) {
+		for _, m := range w.machines {
+			m.slowness = 40
 		}
-		setOthers(consensus.MiddlingLateness)
-		w.runFor(time.Second)
-		crowded.lateness = consensus.CrowdedLateness
-		term := w.highestTerm()
-		w.runFor(10 * time.Second)
+		quick, term := w.machines[2], w.highestTerm()
+		slow.slowness = 66
+		w.runFor(5 * time.Second)
 		if w.highestTerm() != term {
-			t.Fatalf("seed %d: leadership moved to a machine with little room", seed)
+			t.Fatalf("seed %d: leadership moved to a machine that is little quicker", seed)
 		}
-		setOthers(0)
-		w.require(3*time.Second, "leadership stays on the crowded machine", func() bool { return w.leader() != nil && w.leader() != crowded })
-		setOthers(consensus.MiddlingLateness)
-		w.runFor(65 * time.Second) // after which it would go back to its place
+		w.machines[1].slowness, quick.slowness = 31, 16
+		w.require(5*time.Second, "leadership stays on the slow machine", func() bool { return w.leader() != nil && w.leader() != slow })
+		for range 13 { // by when it would have gone back to its place
+			slow.slowness = 66
+			w.runFor(4 * time.Second)
+			slow.slowness = 10
+			w.runFor(time.Second)
+		}
 		if w.highestTerm() != term+1 {
 			t.Fatalf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
 		}
-		crowded.lateness = 0
-		w.require(5*time.Second, "leadership does not return", func() bool { return w.leader() == crowded })
+		w.require(70*time.Second, "leadership does not return", func() bool { return w.leader() == slow })
+	})
+}
+
+func TestLeadershipDoesNotGoBackToAStarvedReplica(t *testing.T) {
+	eachBusyShard(t, func(w *world, starved *machine, seed uint64) {
+		term := w.highestTerm()
+		starved.lateness = 2 * consensus.StarvedLateness
+		w.runFor(70 * time.Second) // by when it would have gone back to its place
+		if w.highestTerm() != term+1 || w.leader() == starved {
+			t.Errorf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
+		}
 	})
 }

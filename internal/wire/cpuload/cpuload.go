@@ -81,7 +81,7 @@ func (g *gauge) now() reading {
 	}
 	latest := g.latest.Load()
 	if latest == nil {
-		return reading{Full, Middling}
+		return reading{shortage: Full}
 	}
 	return *latest
 }

@@ -1,18 +1,20 @@
 package cpuload
 
-import "testing"
+import (
+	"math"
+	"testing"
+)
 
 func TestOnlyOthersLoadTakesAMachinesRoom(t *testing.T) {
 	for name, c := range map[string]struct {
 		sample times
 		want   Room
 	}{
-		"half idle": {times{busy: 4, idle: 4, own: 1}, Ample},
-		"nearly idle, of which little is withheld": {times{busy: 0.2, idle: 7.8, withheld: 0.1}, Ample},
-		"fairly busy":                      {times{busy: 6, idle: 2, own: 0.1}, Middling},
-		"full of other work":               {times{busy: 7.8, idle: 0.2, own: 0.5}, Taken},
-		"full of its own work and packets": {times{busy: 1, own: 0.2}, Middling},
-		"half idle, on a busy host":        {times{busy: 4, idle: 4, withheld: 2, own: 1}, Taken},
+		"half idle":                        {times{busy: 4, idle: 4, own: 1}, Room{Known: true}},
+		"nearly idle, on a busy host":      {times{busy: 0.48, idle: 7.52, withheld: 0.24}, Room{Known: true, Withheld: 0.1}},
+		"half idle, on a busy host":        {times{busy: 4, idle: 4, withheld: 2, own: 1}, Room{Known: true, Withheld: 0.5}},
+		"full of other work":               {times{busy: 7.8, idle: 0.2, own: 0.5}, Room{Known: true, Busy: true, Taken: true}},
+		"full of its own work and packets": {times{busy: 1, own: 0.2}, Room{Known: true, Busy: true}},
 	} {
 		var r recent
 		for range roomSamples - 1 {
@@ -20,8 +22,10 @@ func TestOnlyOthersLoadTakesAMachinesRoom(t *testing.T) {
 		}
 		early := r.room()
 		r.add(c.sample)
-		if early != Middling || r.room() != c.want {
-			t.Errorf("%s: the room is %v and then %v, want %v", name, early, r.room(), c.want)
+		got := r.room()
+		got.Withheld = math.Round(got.Withheld*100) / 100
+		if early.Known || got != c.want {
+			t.Errorf("%s: the room is %+v and then %+v, want %+v", name, early, got, c.want)
 		}
 	}
 }
@@ -34,7 +38,7 @@ func TestAShortBurstDoesNotTakeTheRoom(t *testing.T) {
 	for range 3 {
 		r.add(times{busy: 8, withheld: 5})
 	}
-	if r.room() == Taken {
-		t.Error("three samples took it")
+	if room := r.room(); room.Busy || room.Withheld > 0.2 {
+		t.Errorf("three samples left %+v", room)
 	}
 }
