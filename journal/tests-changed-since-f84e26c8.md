@@ -88,3 +88,15 @@ Every test file that lost a line was read. None gained a skip, a replay or a ret
 It is now `TestTheRevisionOfAnyListSettlesACanceledRevoke`, which takes the revision from a list that does not cover the key. `TestAReadOfItsKeySettlesACanceledRevoke` has the get.
 
 `TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled` also settled a write by a get of another key. Its keys now end in `/`, so that the get is one that promises this. No other test was found to rest on the old promise.
+
+## From b198b54d to ea0607af
+
+Every test file that lost a line was read. None gained a skip, a replay or a retry.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The outcomes of a direct write | It checks each status code, where it checked for an empty body | Stricter |
+| An idle stripe's failover, which was a known bug | The followers are called first, in six phases | Justified, since only a call can notice. A stripe that nobody calls still takes 2 s |
+| Leadership that circles, which was a known bug | Its replicas are starved | Justified by its subject. The old scene still fails, with 36 to 38 handovers in 15 s: complaints of every leader on sound machines move each one |
+| Which replicas serve lists' pages | The leader is one of them, unless it leads a critical shard or a flood | It states the new rule, with two more cases |
+| Three scenes of the simulation | [Their rare failures](bugs/a-second-failover-waited-for-a-gap.md#the-rare-failures-of-the-scenes) | Changed by this reader, so not judged here |
