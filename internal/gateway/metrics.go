@@ -107,6 +107,7 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "broken"}, func() float64 { return float64(h.served.Stats().BrokenFeeds) })
 	counter("keyspace_gateway_served_lists_total", "Lists, and watches that begin with every object, that were answered from a shared list.", func() int64 { return h.served.Stats().Lists })
 	counter("keyspace_gateway_served_watches_behind_total", "Served watches that were ended since their callers fell behind the events that the gateway keeps.", func() int64 { return h.served.Stats().SlowWatches })
+	gauge("keyspace_gateway_link_window_bytes", "How much the gateway lets be on its way to its callers at once.", nil, func() float64 { return float64(h.link.Stats().WindowBytes) })
 	gauge("keyspace_gateway_held_events", "Events whose answers wait for room on the gateway's network link.", nil, func() float64 { return float64(h.link.Stats().HeldEvents) })
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "keyspace_gateway_link_full_seconds_total", Help: "Time in which Events, lists or served watches have waited for room on the gateway's network link.",

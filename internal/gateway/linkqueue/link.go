@@ -1,6 +1,6 @@
 // Package linkqueue keeps the queue on the gateway's own network link short, so that no Lease waits in it.
 //
-// Two kinds of traffic can fill the link, and wait while it is full. They then get equal shares of it. Whatever else is sent never waits.
+// Two kinds of traffic can fill the link, and wait while it is full. If both wait, Events get two thirds of it. Whatever else is sent never waits.
 //
 //   - Bulk is the served watches and the lists. Their writers wait between writes.
 //   - Events are slowed by holding their answers back, since a node sends its next Event only once it has the answer to the last.
@@ -25,13 +25,16 @@ const (
 	events
 )
 
+// weights make a class's bytes count for more, so that it gets less. Bulk needs its share: a watch that falls far behind is ended, and its caller lists again.
+var weights = [...]int64{bulk: 2, events: 1}
+
 // A Link is safe for concurrent use.
 type Link struct {
 	bulkTurn sync.Mutex // held by the one writer of bulk that looks at the link
 
 	mu     sync.Mutex
 	window window
-	// ahead is how much more each class has sent than the other. It counts only up to half a window, so a class that was idle has no more than that in hand.
+	// ahead is how much more each class has sent than the other, by their weights. It counts only up to half a window, so a class that was idle has no more than that in hand.
 	ahead   [2]int64
 	waiting [2]int
 	held    heldAnswers
@@ -135,7 +138,7 @@ func (l *Link) sleepLocked() {
 
 func (l *Link) countLocked(c class, to Socket, bytes int) {
 	cost := l.window.wrote(time.Now(), to, int64(bytes), c == events)
-	l.ahead[c] = min(l.ahead[c]+cost, l.window.size/2)
+	l.ahead[c] = min(l.ahead[c]+cost*weights[c], l.window.size/2)
 	l.ahead[1-c] = -l.ahead[c]
 }
 
@@ -162,13 +165,15 @@ type Stats struct {
 	HeldEvents int
 	// Busy is for how long, in all, something has waited for the link.
 	Busy time.Duration
+	// WindowBytes may be on their way at once.
+	WindowBytes int64
 }
 
 // Stats describes the link.
 func (l *Link) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	stats := Stats{l.waiting[events], l.busy}
+	stats := Stats{l.waiting[events], l.busy, l.window.size}
 	if l.waiting != [2]int{} {
 		stats.Busy += time.Since(l.busySince)
 	}

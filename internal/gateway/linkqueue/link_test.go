@@ -207,7 +207,7 @@ func TestEventsAndBulkShareAFullLink(t *testing.T) {
 		go n.sendBulk()
 		n.finish()
 		events, bulk, queue := n.use(len(n.holds["flood"])), n.use(n.writesOfBulk), p99(n.queues)
-		if events < 0.4 || bulk < 0.4 || queue > 10*time.Millisecond {
+		if events < 0.6 || bulk < 0.27 || queue > 10*time.Millisecond {
 			t.Errorf("Events have %.0f%% of the link and bulk %.0f%%, with a queue of %v", 100*events, 100*bulk, queue)
 		}
 	})
