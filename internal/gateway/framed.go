@@ -222,6 +222,9 @@ func (f *framed) passEvents(data []byte, last bool) {
 	f.stream.Write(data, last)
 	f.flushStream(last)
 	if !f.unread.haveRoom() {
+		f.stream.Unpause() // it may be the link that is behind, and not the caller
+	}
+	if !f.unread.haveRoom() {
 		f.cut = true
 		f.metrics.slowWatches.Inc()
 		f.stream.Truncate(apicall.ShortestWatch - time.Since(f.began))

@@ -31,7 +31,7 @@ func inOwnNetwork(t *testing.T) bool {
 	if err != nil {
 		t.Skipf("this machine cannot make a narrow link: %v: %s", err, output)
 	}
-	output, err = inside(`ip link set lo up; exec "$0" "$@"`, os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	output, err = inside(`ip link set lo up; exec "$0" "$@"`, os.Args[0], "-test.v", "-test.run=^"+strings.ReplaceAll(t.Name(), "/", "$/^")+"$")
 	t.Logf("%s", output)
 	if err != nil {
 		t.Fatal(err)
@@ -55,6 +55,7 @@ func TestLeasesPassAFloodOnAFullLink(t *testing.T) {
 		"EventsOutwards": {"sport", "POST", eventPath, 400, 400 * answerBytes},
 		"EventsInwards":  {"dport", "POST", eventPath, 400, 400 * answerBytes},
 		"Lists":          {"sport", "GET", "/api/v1/namespaces/%d/pods", 32, 8 << 20},
+		"SharedWatches":  {"sport", "GET", "/api/v1/services?watch=true&resourceVersion=1", 32, 8 << 20},
 		"Watches":        {"sport", "GET", "/api/v1/namespaces/%d/pods?watch=true", 32, 8 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {

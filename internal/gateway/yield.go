@@ -41,9 +41,13 @@ func (f *framed) answerEvent(a apicall.Answer) {
 	f.link.SentEvent(f.stream.Socket(), len(a.Body))
 }
 
-// isBulk reports whether a relayed answer is a list, or a watch that has begun with every object. A node's watch of its own pods is small, and never waits.
+// isBulk reports whether a relayed answer is a list, a watch of a resource that all nodes share, or one that has begun with every object.
+// A node's watch of its own pods is small, and never waits.
 func (f *framed) isBulk() bool {
-	return f.read != nil && (f.Kind == apicall.List || f.Kind == apicall.Watch && !f.caller.Node)
+	if f.Kind == apicall.Watch {
+		return f.servable != nil && !f.servable.ByName() || f.read != nil && !f.caller.Node
+	}
+	return f.Kind == apicall.List && f.read != nil
 }
 
 // pauseIfLinkIsFull keeps bulk in its stream until the link has room. The apiserver then stops within the stream's window.
