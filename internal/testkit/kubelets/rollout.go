@@ -100,7 +100,7 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 	if err != nil {
 		return nil, err
 	}
-	admin, err := kit.Admin(apiserver)
+	admin, err := kit.Observer(apiserver)
 	if err != nil {
 		return nil, err
 	}

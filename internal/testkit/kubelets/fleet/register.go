@@ -30,8 +30,12 @@ func (n *node) register(ctx context.Context) error {
 		corev1.ResourceCPU:    *resource.NewMilliQuantity(100*room, resource.DecimalSI),
 		corev1.ResourceMemory: *resource.NewQuantity(128<<20*room, resource.BinarySI),
 	}
+	labels := map[string]string{corev1.LabelHostname: n.name, PartLabel: n.load.Part}
+	if n.load.Part != "" { // the scheduler looks at each zone's nodes in turn, and so soon finds one of a pod's own part
+		labels[corev1.LabelTopologyZone] = n.load.Part
+	}
 	wanted := &corev1.Node{
-		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: map[string]string{corev1.LabelHostname: n.name, PartLabel: n.load.Part}},
+		ObjectMeta: metav1.ObjectMeta{Name: n.name, Labels: labels},
 		Status: corev1.NodeStatus{Capacity: capacity, Conditions: []corev1.NodeCondition{
 			{Type: corev1.NodeReady, Status: corev1.ConditionTrue, Reason: "KubeletReady", LastHeartbeatTime: now, LastTransitionTime: now},
 		}},

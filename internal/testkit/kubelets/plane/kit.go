@@ -153,11 +153,13 @@ func (k *Kit) Admin(apiserver Address) (*kubernetes.Clientset, error) {
 	return kubernetes.NewForConfig(clientConfig(apiserver, k.adminTLS()))
 }
 
-// User issues a certificate with no groups, and returns what its holder needs to reach an apiserver.
+// User issues a certificate with no groups, and returns what its holder needs to reach an apiserver, or another while that is down.
 func (k *Kit) User(name string, apiserver Address) (_ *rest.Config, err error) {
 	files := rest.TLSClientConfig{CAFile: k.authority.file, ServerName: loopback}
 	files.CertData, files.KeyData, err = k.authority.issue(holder{name: name})
-	return clientConfig(apiserver, files), err
+	config := clientConfig(apiserver, files)
+	config.Dial = k.dialAnyAPIServer
+	return config, err
 }
 
 func clientConfig(apiserver Address, files rest.TLSClientConfig) *rest.Config {

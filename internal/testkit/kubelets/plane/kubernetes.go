@@ -53,7 +53,7 @@ func (p *Plane) startControllers(ctx context.Context) error {
 		return err
 	}
 	if pods {
-		argv, err := p.schedulerCommand(true)
+		argv, err := p.schedulerCommand(true, "")
 		if err != nil {
 			return err
 		}

@@ -86,7 +86,7 @@ func (k *Kit) Command(ctx context.Context, name, keyspace, gateway string) ([]st
 	case Controllers:
 		return k.controllersCommand(false), nil
 	case Scheduler:
-		return k.schedulerCommand(false)
+		return k.schedulerCommand(false, withoutScores)
 	}
 	return nil, fmt.Errorf("the drill has %d apiservers, %d gateways, the controllers and the scheduler, so %q is none of its servers: name one as in apiserver-1", len(k.APIServers), len(k.Gateways), name)
 }
