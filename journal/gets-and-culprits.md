@@ -62,5 +62,5 @@ The price is that the operator lists the gateways, and that one which restarts f
 ## Left
 
 - A get that waits holds 260 KiB of room. One user can have 512 waiting for each resource, so a flood over ten resources can take 1.3 GB.
-- The bound is for each resource, and on requests under way, not on their rate. A user that floods still keeps an apiserver's cores busy, until it is capped.
+- The bound is for each resource, and on requests under way, not on their rate. A user that floods still keeps an apiserver's cores busy, until it is capped. [Gets have since been given a rate.](storms-of-every-shape.md#a-rate-for-gets)
 - Writes by others than nodes take no turn by cost.
