@@ -227,3 +227,10 @@ No node was marked, no renewal failed, and no answer was wrong. The drill met 71
 - **About a fifth of the shared watches were not served,** by their lives at the apiservers. Nodes listed again 400 times a second before any fault.
 - **The lost gateway's 220,000 watches took about 50 s to return,** and the lease p99 was seconds for as long.
 - Two parts watched and checked at the apiserver that was killed, and it was not started again. That explains their failed final reads, and probably the 248,677 undelivered writes and the 472 stale watches.
+
+## Do the cures hold at size?
+
+Since that run, EndpointSlices are compressed and Events get two thirds of a full link. Leaders leave starved machines, stripes wait only while CPU is short, and a new token's watches are served.
+Only tunnels and starved hosts can show whether those bring back 150,000 Events a second. The same machines then show how long 60,000 nodes take to reconnect, which nobody has measured.
+
+The scheduler's 47 pods a second were probably the drill's own doing. A part's pods fit one node in thirty, so it filtered 18,000 nodes to find 600 to score. This time it scores none, and so takes the first that fits.
