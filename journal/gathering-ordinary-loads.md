@@ -116,3 +116,27 @@ A profile at 34,000 stored events a second, on three cores, is as flat as [befor
 | Routers | 1.15 | System calls 15%, packing 15%, unpacking 9%, copying 6%, the cipher 5% |
 | Leader | 0.58 | Applying 21%, taking writes 15%, the feed 9%, fresh memory 8%, gets 6% |
 | Each follower | 0.26 | Applying 37%, fresh memory 17%, the log 13% |
+
+## Round 4: a sync that blocks no thread
+
+Before building that, we measured the most that it could gain. A trial build made the log's write, its sync and the witness's calls without telling Go's scheduler, so that they never wake the monitor.
+That is unfit to keep, since a stuck disk would stop the process at its next collection. But it has none of the wake-ups that `io_uring` would add.
+
+The load was half the ordinary Events and pods, with all 6,000 nodes, on three cores of a busy machine. The builds took turns.
+
+| Cores | As it is | With no monitor |
+|---|---|---|
+| The whole store | 2.28, 2.28 | 2.15, 2.31 |
+| The lease shard | 0.97, 1.00 | 0.83, 0.94 |
+
+So it could save a tenth of the lease shard, and at most 6% of the store, where the aim needs a third. Containers also often forbid `io_uring`. We did not build it, nor take `trials/asked-commits.patch`, whose gain was under 2%.
+
+| Share of all the store's samples | |
+|---|--:|
+| Reading and writing sockets | 19% |
+| The log's goroutine, of which the sync is 10 | 19% |
+| Go's scheduler and its poller | 16% |
+| Go's monitor | 11% |
+| Applying, and the leaders' answers | 6% |
+
+What is left is the number of commits, and each fewer is paid for in delay.

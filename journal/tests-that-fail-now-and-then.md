@@ -53,13 +53,17 @@ Both failed in the first whole run of 29497ab6, after passing in every earlier o
   I first blamed the surviving follower, but a review showed that such a list is made at the lowest of the stripes' revisions. So the other stripe had probably not yet heard of the put, which a serializable read allows.
   The test now waits until every replica has that revision, and still wants both keys.
 
-## Open: the lease promise on a disk that is short of room
+## The lease promise on a disk that is short of room
 
-`TestPromise/NoQuorum` failed in two of five runs of 29497ab6's code, with a lease p99 of 209 and 218 ms. The others had 11 to 28 ms. The test is unchanged, and the fault is not fixed.
+`TestPromise/NoQuorum` failed in two of five runs of 29497ab6's code, with a lease p99 of 209 and 218 ms. The others had 11 to 28 ms. The test is unchanged.
 
 The disk had under 37 GB free. In the failure whose logs I kept, the event shard cut its history for lack of disk, and from ten seconds later both gets and swaps of Leases took about 110 ms at their shard.
 In the other, a bare sync beside the store had a p99 of 64 ms at that point. In a run that passed, the disk's writes doubled to 830 MB/s for six seconds there.
-So I suspect the snapshots that a tight disk calls for, at a pace that the disk does not allow. That is not confirmed. A renewal is now a get and a swap, so it waits out such a stall twice.
+So I suspect the snapshots that a tight disk calls for, at a pace that the disk does not allow. A renewal is now a get and a swap, so it waits out such a stall twice.
+
+That suspicion was [confirmed, and the fault fixed,](bugs/snapshots-meet-a-disks-limit-at-full-speed.md) the next day in eac596bc: a tight disk with a limit gave 158 to 291 ms every time. This section went on calling it open.
+We played that case again on 4df07525, with the event shard's quorum lost halfway, on a disk of 40 MB/s and four cores of a busy machine. In that one run the renewals' p99 was 58 ms, and the slowest took 93.
+Four plays of `TestPromise` in the full suite had 17, 18, 20 and 35 ms. The two failed runs themselves cannot be played again, so that they had this cause rests on their logs.
 
 ## A run on overloaded cores
 
