@@ -41,7 +41,7 @@ func (q *query) scan(room *room) scan {
 	}
 	c := cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small(), pinned: q.pinned}
 	if c.bulk && stripes.Count(q.shard.client) > 0 {
-		return &stripedScan{whole: c, room: room}
+		return &stripedScan{whole: c, room: room, early: q.pinned}
 	}
 	return &c
 }
@@ -84,9 +84,10 @@ type cursor struct {
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
 	begun  bool
 	sum    totals
-	items  int64              // in the last page
-	stripe shardclient.Stripe // unless it is zero, values stay packed
+	items  int64 // in the last page
+	stripe shardclient.Stripe
 
+	packed       bool        // its pages' values are left for the caller to unpack
 	dictionaries packing.Set // of the last page
 
 	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
@@ -98,7 +99,7 @@ type cursor struct {
 // read may be called on any goroutine.
 func (c *cursor) read(ctx context.Context, read shardclient.Read) page {
 	var dictionaries packing.Set
-	if read.Stripe.Of != 0 {
+	if c.packed {
 		read.PackedWith = &dictionaries
 	}
 	p := c.shard.readPage(ctx, c.ticket, read)

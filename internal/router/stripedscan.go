@@ -22,11 +22,10 @@ const stripesAheadBytes = 12 << 20
 // A page of the whole shard takes a round trip to every stripe, and says only then where the next begins. So after
 // the first, if there is room to spare, each stripe gets a cursor that reads ahead, and pages are merged from those.
 // A scan at a given revision, as a list's later pages are, begins with those cursors.
-//
-// Their values stay packed until they are merged. So each is written once, and those that the list does not take cost little.
 type stripedScan struct {
 	whole     cursor
 	room      *room
+	early     bool // no call waits for it yet
 	stripes   int
 	itemBytes int           // the mean of the last page
 	heads     []*stripeHead // those that have a key-value, in order
@@ -99,9 +98,17 @@ func (s *stripedScan) split() {
 		if s.whole.op.Limit > 0 {
 			h.wanted = stripes.LikelyShare(s.whole.op.Limit, s.stripes)
 		}
+		h.packed = s.unpacksAsItMerges()
 		h.stripe, h.op.Limit = shardclient.Stripe{Number: number, Of: s.stripes}, s.limitFor(h)
 		s.spent = append(s.spent, h)
 	}
+}
+
+// unpacksAsItMerges reports whether values should stay packed until then. That saves a copy, and the unpacking of those that the
+// list does not take. But one core then does it all, so it is for a scan that has time, or that reads far more than it takes.
+func (s *stripedScan) unpacksAsItMerges() bool {
+	limit := min(s.whole.op.Limit, math.MaxInt32)
+	return s.early || limit > 0 && stripes.LikelyShare(limit, s.stripes)*int64(s.stripes) > limit+limit/4
 }
 
 // limitFor returns how many keys to ask of a stripe next.

@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/shardclient"
 )
@@ -25,10 +26,11 @@ const listTrip = time.Millisecond
 // A listedStripe answers ranges that have no end, after a round trip.
 type listedStripe struct {
 	stripes.Shard
-	view      shardclient.View
-	kvs       []etcdwire.KeyValue
-	sent      *atomic.Int64
-	compacted *atomic.Bool
+	view       shardclient.View
+	packedWith *packing.Dictionary // or nil
+	kvs        []etcdwire.KeyValue
+	sent       *atomic.Int64
+	compacted  *atomic.Bool
 }
 
 func (s *listedStripe) View() shardclient.View { return s.view }
@@ -62,6 +64,10 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 			page.Next = kv.Key
 			break
 		}
+		if q.PackedWith != nil && s.packedWith != nil {
+			*q.PackedWith = packing.Set{s.packedWith}
+			kv.Value, kv.Packed = s.packedWith.Pack(nil, kv.Key, kv.Value)
+		}
 		page.KVs, page.Items = kv.Append(page.KVs, 2), page.Items+1
 	}
 	s.sent.Add(int64(len(page.KVs)))
@@ -84,6 +90,7 @@ type stripedList struct {
 	*testing.T
 	kvs       []etcdwire.KeyValue
 	shard     *shard
+	packs     bool   // each stripe has a dictionary of its own
 	term      uint64 // of the stripes. The frontier speaks for them only if it is 0
 	sent      atomic.Int64
 	compacted atomic.Bool
@@ -106,6 +113,11 @@ func (l *stripedList) deal(count int) {
 	for number := range groups {
 		groups[number] = &listedStripe{view: shardclient.View{Leader: 1, Term: l.term}, sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
+	for _, group := range groups {
+		if stripe := group.(*listedStripe); l.packs {
+			stripe.packedWith = packing.Learn([]packing.Sample{{Value: stripe.kvs[0].Value}, {Value: stripe.kvs[1].Value}, {Value: stripe.kvs[2].Value}})
+		}
+	}
 	l.shard.client = stripes.New(&listedOrder{count: count}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)
 }
@@ -124,7 +136,7 @@ func (l *stripedList) list(limit, roomBytes int, between func()) (bytesListed in
 	for ; !scan.totals().done; between() {
 		page, buffer, err := scan.next(l.Context())
 		kvs, _ := etcdwire.ParseKeyValues(page)
-		same := func(a, b etcdwire.KeyValue) bool { return bytes.Equal(a.Key, b.Key) && len(a.Value) == len(b.Value) }
+		same := func(a, b etcdwire.KeyValue) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
 		if err != nil || !slices.EqualFunc(kvs, wanted[:min(len(kvs), len(wanted))], same) || len(kvs) > 1 && len(page) > shardapi.PageBytes {
 			l.Fatalf("with %d keys to go of a limit of %d, came a wrong page of %d: %v", len(wanted), limit, len(kvs), err)
 		}
@@ -155,12 +167,17 @@ func TestAListOfStripesIsWholeWhateverItsRoomAndTheirNumber(t *testing.T) {
 	}
 }
 
-func TestASmallLaterPageAsksEachStripeOnce(t *testing.T) {
+func TestASmallLaterPageAsksEachStripeOnceAndUnpacksWhatItTakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newStripedList(t, 2000, func() int { return 10_000 })
+		for i := range l.kvs {
+			l.kvs[i].Value = bytes.Repeat(l.kvs[i].Key, 1000)
+		}
+		l.packs = true
 		l.deal(10)
-		if _, trips := l.list(500, listBytes, func() {}); trips != 1 {
-			t.Errorf("it took %d round trips", trips)
+		listed, trips := l.list(500, listBytes, func() {})
+		if sent := int(l.sent.Load()); trips != 1 || sent > listed/2 {
+			t.Errorf("%d bytes took %d round trips and %d bytes", listed, trips, sent)
 		}
 	})
 }
