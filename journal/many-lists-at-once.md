@@ -74,14 +74,14 @@ One apiserver lists 120,000 pods with no limit on the links. Four rigs ran side 
 |---|--:|--:|---|
 | One group, pages of 10,000 | 2.4 + 0.9 | 2.5 + 0.9 | 37; 31 |
 | Pages of 500 | 2.9 + 1.3 | 2.7 + 1.2 | 29; 31 |
-| Without TLS | | 1.9 + 0.9, in the second list | 49 |
+| Without TLS, in the second and third lists | | 1.9 + 0.9, 1.9 + 2.9 | 49, 43 |
 | Four stripes, pages of 10,000 | 2.9 + 1.7 | 2.6 + 1.8 | 40; 42 |
 | Encrypted values | 2.4 + 3.3 | 2.6 + 3.0 | 43; 45 |
 | With the copy, in its sixth list | | 1.9 + 0.7 | 48 |
 | Ten stripes, pages of 10,000 | 3.3 + 2.8 | 3.1 + 3.1 | 42; 39 |
 | Pages of 500 | 4.6 + 5.7 | **3.3 + 4.3** | 28; 26 |
 
-**The aim for CPU is missed, and only small pages of stripes gained.** The replicas' figure includes their idling, which is most of it on ten stripes.
+**The aim for CPU is missed, and only small pages of stripes gained.** The replicas' figure includes the idling of 33 of them on ten stripes, which we did not take apart.
 
 ## What failed
 
