@@ -842,7 +842,7 @@ Every run with a gateway kept the promise of a lease p99 within 100 ms. **All th
 
 | | Events stored/s | Lease p99 | Quiet p99 |
 |---|---|---|---|
-| A gateway that [writes directly](../docs/gateway.md#writing-directly) | 37,420–37,490 | 30–39 ms | 36–60 ms |
+| A gateway that [writes directly](../docs/direct-writes.md) | 37,420–37,490 | 30–39 ms | 36–60 ms |
 | A [gateway](../docs/gateway.md) that forwards | 2,920–3,820 | 21–40 ms | 24–34 ms |
 | Split etcd, no gateway | 3,270–3,430 | 696–1,081 ms | 10 s, the deadline |
 | Release 5fccd61, no gateway | 4,770–5,350 | 549–684 ms | 10 s |
