@@ -72,6 +72,7 @@ The script paused them at about the same moment of the beat each time, so the ol
 
 ## What is left of the cost
 
+In one later run of 16 stripes on a busy machine, a stripe's three replicas took 8.7 millicores, where the aim is 5, and its share of the ordering group 3.7.
 A trace of one dozing leader's system calls shows about 200 in each second, nearly all in one burst of 12 ms. There is no hot spot, and each part keeps a promise:
 a probe's commit and report, a ping on each of eight connections, a digest for each peer, three files of certificates and two of the cluster read again, the log's files opened to see that they still exist, and four looks at the disk's room.
 Slower beats would halve it, but the ordering group's state allows a dozing stripe exactly one second more, and old logs must replay by that rule.
