@@ -26,6 +26,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-drill-of-kubelets](a-drill-of-kubelets.md): A second drill reports what client-go nodes see through a real control plane.
 - [nodes-with-pods](nodes-with-pods.md): The drill's nodes got pods, and were compared with a real kubelet.
 - [nodes-with-pods-timed](nodes-with-pods-timed.md): f84e26c8, split etcd and the newer gateway carried nodes with pods.
+- [what-the-drills-nodes-cost](what-the-drills-nodes-cost.md): Late timers save the drill's nodes a quarter of their CPU.
 - [calling-as-an-apiserver](calling-as-an-apiserver.md): The store's drill got clientv3, an apiserver's bounds, and packet loss.
 - [where-six-cores-go](where-six-cores-go.md): Under stock clients the flood gets a third of the drill's figure, since Leases and pods take the cores.
 - [where-the-time-goes](where-the-time-goes.md): 60,000 nodes with 3 million watches on 56 machines, and what each kind of machine did or waited for.
@@ -47,14 +48,18 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [what-clients-send](what-clients-send.md): Tokens, reads of Leases and more shapes are served directly, and a real kubelet was run.
 - [describing-in-a-flood](describing-in-a-flood.md): The gateway tells an apiserver where one object's Events are.
 - [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.
+- [auditing-direct-writes](auditing-direct-writes.md): The gateway writes an apiserver's records, and never forwards a write that it has begun to log.
+- [encrypting-direct-writes](encrypting-direct-writes.md): The gateway uses only a key that the apiservers are seen to write with.
 - [renewals-without-apiservers](renewals-without-apiservers.md): Rules come from the store, and settings outlast an apiserver's silence.
 - [the-cost-of-the-gateways-checks](the-cost-of-the-gateways-checks.md): They cost an apiserver a fifth as much, where the aim was a tenth.
 - [a-full-gateway](a-full-gateway.md): A watch counts as what it costs, and gateways send their excess to each other.
 - [crashing-pods-statuses](crashing-pods-statuses.md): A crash loop's repeats are refused at once while other statuses wait.
 - [lists-by-cost](lists-by-cost.md): Wide reads take turns, by what their like have cost and by who asks.
 - [statuses-by-workload](statuses-by-workload.md): A workload that floods gets a few seats for its pods' statuses, and the rest are refused.
+- [where-a-rollout-waits](where-a-rollout-waits.md): Late statuses, unrelated Deployments and the undo are divided by what they wait for. Shorter holds were not kept.
 - [served-watches](served-watches.md): A watch is relayed and then taken over, so no right is remembered.
 - [gets-and-culprits](gets-and-culprits.md): Gets take turns, wide reads keep to a gateway's own apiservers, and two commands name and cap a user.
+- [storms-of-every-shape](storms-of-every-shape.md): Seven storms of reads ran beside split etcd, and gets got a rate.
 - [pods-through-the-gateway](pods-through-the-gateway.md): The Service's endpoint is stored once, and no gateway keeps it.
 - [an-apiserver-for-the-control-plane](an-apiserver-for-the-control-plane.md): Reserved apiservers and slots, and what direct writes must know of them.
 - [resumed-watches](resumed-watches.md): The gateway continues a watch at another apiserver, unseen by its caller.
@@ -141,6 +146,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-roll-call](a-roll-call.md): Silence alone does not show that a router is cut off.
 - [two-failovers-a-minute](two-failovers-a-minute.md): Two failovers must fit in one minute's p99.
 - [sick-machines](sick-machines.md): A slow machine gives up leadership.
+- [leaders-leave-slow-machines](leaders-leave-slow-machines.md): Leadership compares machines by the load that would not follow it.
 - [leaving-a-bad-router](leaving-a-bad-router.md): A frozen router is ended, and one that is cut off sends its clients away.
 - [renewals-through-four-faults](renewals-through-four-faults.md): A real control plane in a flood lost no node to a bad router, a vanished machine, a lost stripe or a late follower.
 - [routers-beside-the-apiservers](routers-beside-the-apiservers.md): Each apiserver has routers of its own, so no machine's death strands its connections.
@@ -149,6 +155,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [leaping-over-a-gap](leaping-over-a-gap.md): A follower that the quorum needs takes new entries first, and fetches what it missed afterwards.
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
 - [history-on-a-small-disk](history-on-a-small-disk.md): A tight disk keeps the history that it can afford, and says why it cuts the rest.
+- [history-that-is-not-saved](history-that-is-not-saved.md): What a shard compacts for its disk stays in memory, so long lists and late watchers go on.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
 - [bounding-a-floods-replay](bounding-a-floods-replay.md): Whole snapshots can bound a flood's replay at 30 s, and not at 5.
@@ -184,6 +191,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [gathering-ordinary-loads](gathering-ordinary-loads.md): Ordinary loads committed each write by itself.
 - [small-reads-beside-wide-ones](small-reads-beside-wide-ones.md): A lookup waited behind wide lists in two places.
 - [swaps-on-a-full-link](swaps-on-a-full-link.md): A full link was taken for a slow disk, and the credit grew.
+- [the-last-packet-of-a-call](the-last-packet-of-a-call.md): While packets are being lost, a ping follows a lone write.
+- [a-renewal-across-machines](a-renewal-across-machines.md): A renewal's time is divided by stage, and most of it is the network.
 
 ## Scale
 
@@ -194,9 +203,11 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [a-leader-far-from-its-peers](a-leader-far-from-its-peers.md): Replicas compare their round trips to a quorum.
 - [packets-for-each-pair](packets-for-each-pair.md): Routers keep a pace and hang up on followers, since small machines run out of packets first.
 - [dozing-stripes](dozing-stripes.md): A stripe that nobody uses ticks five times more slowly.
+- [waiting-only-when-short](waiting-only-when-short.md): Stripes wait for batches only while their machines are short of CPU.
 - [leases-where-they-are-used](leases-where-they-are-used.md): A stripe forgets the TTL leases that its keys do not use, and one stripe keeps each.
 - [ending-a-watch-that-waits-for-a-stripe](ending-a-watch-that-waits-for-a-stripe.md): After 30 s such a watch ends with "no leader".
 - [listing-stripes](listing-stripes.md): A long list reads ahead in each stripe.
+- [many-lists-at-once](many-lists-at-once.md): A pair of routers gets early pages, from all replicas. A copy in the router was not kept.
 - [removing-partitions](removing-partitions.md): Stripes ended partitions.
 - [full-size](full-size.md): Four million objects and storms of lists found these faults.
 
@@ -230,6 +241,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [continuous-backup](continuous-backup.md): An archive has full copies and each second's changes, in a chain that its names spell out.
 - [who-is-slow](who-is-slow.md): A router logs the slowest request of each second and one of a random tenant, and only the ten heaviest tenants have metrics.
 - [alerts-seen-to-fire](alerts-seen-to-fire.md): The alerts were evaluated by a real Prometheus.
+- [the-on-call-view](the-on-call-view.md): `top` names the workload, the dashboard shows the gateways, and kubectl's long list of Events is refused with advice.
 - [dropping-version-9](dropping-version-9.md): What went with it, and why a recovery takes the newest version.
 - [the-first-steps-give-the-safe-layout](the-first-steps-give-the-safe-layout.md): `kube-flags` refuses distant routers, and `plan` asks about disks.
 - [back-to-etcd-by-snapshot](back-to-etcd-by-snapshot.md): Only etcd's own file can keep a lock's revisions.
@@ -266,6 +278,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [nine-limits-checked](nine-limits-checked.md): Eight bugs are beyond any store, and a ninth only looked so.
 - [tests-changed-since-f84e26c8](tests-changed-since-f84e26c8.md): Each changed test was reviewed by someone who had not written it.
 - [the-record-after-f84e26c8](the-record-after-f84e26c8.md): Each fix was tried independently, and calls were recorded under faults.
+- [an-independent-try-at-the-gateway-and-lists](an-independent-try-at-the-gateway-and-lists.md): Calls were recorded under faults, and set-ups were made from the manual alone.
 - [cores-for-each-test](cores-for-each-test.md): Each test that runs a cluster holds the cores that it needs.
 
 ## Earlier measurements
