@@ -126,6 +126,7 @@ func (w *window) full(now time.Time) bool {
 }
 
 func (w *window) look(now time.Time) {
+	lastLook := w.lookedAt
 	w.lookedAt = now
 	if now.Sub(w.promisedAt) > promiseLife {
 		w.promised = 0
@@ -135,7 +136,7 @@ func (w *window) look(now time.Time) {
 	}
 	acknowledged := w.acknowledgedMarks()
 	if acknowledged > 0 {
-		w.growIfPrompt(now, w.marks[acknowledged-1])
+		w.growIfPrompt(now, lastLook, w.marks[acknowledged-1])
 		w.pass(now, acknowledged)
 		w.blind = 0
 	}
@@ -157,13 +158,15 @@ func (w *window) look(now time.Time) {
 }
 
 // growIfPrompt takes the newest acknowledged mark.
-func (w *window) growIfPrompt(now time.Time, newest mark) {
+func (w *window) growIfPrompt(now, lastLook time.Time, newest mark) {
 	switch {
 	case !w.hasWaited || !newest.at.After(w.adjustedAt):
 	case !w.isLate(now, newest):
 		w.size, w.adjustedAt, w.hasWaited = min(w.size+w.size/4, mostWindow), now, false
 	case w.size == leastWindow && len(w.marks) >= leastMarksToMeasure:
-		w.foreignDelay, w.foreignAt = min(now.Sub(newest.at)-newest.shortestTrip, mostForeignDelay), now
+		if now.Sub(lastLook) < toleratedQueue { // or it may be this look that is late
+			w.foreignDelay, w.foreignAt = min(now.Sub(newest.at)-newest.shortestTrip, mostForeignDelay), now
+		}
 	}
 }
 

@@ -62,3 +62,15 @@ func TestFanOutFillsALinkAndKeepsItsQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func TestALateLookIsNoSignOfForeignDelay(t *testing.T) {
+	now := time.Now()
+	w := window{size: leastWindow}
+	for !w.full(now) {
+		w.wrote(now, &simulatedWrite{&now, now.Add(time.Millisecond), time.Millisecond}, 1000, true)
+	}
+	now = now.Add(time.Second)
+	if w.full(now) || w.foreignDelay != 0 {
+		t.Errorf("after a pause of the gateway: %+v", w)
+	}
+}
