@@ -42,6 +42,38 @@ A renewal's record gets a goroutine of its own. So at the file's lock it waits f
 
 The backends log each record that they lose. A tester with a full disk saw three lines for each, so all that Kubernetes' libraries log is now limited to a line a second.
 
+## Measured
+
+On a quiet machine of 32 cores, at 229fc0a6, a drill with `--direct events,leases` and one without ran side by side, each on 16 cores. In each, the gateway and the apiserver shared 4.
+The audit log was a file in the mode `blocking`, with both stages. No promise was broken.
+
+```sh
+taskset -c 8-14 keyspace-gateway drill --nodes 3000 --events 40000 --flood 12s --recovery 10s --watch-events=false \
+  --store-cpus 0-3 --apiserver-cpus 4-7 --gateway-cpus 4-7 --probe-cpus 15 --audit Metadata --encrypt kms --direct events,leases
+```
+
+| Audit | Encryption | Runs | Direct, Events/s | Forwarded | Ratio | Gateway's CPU for each | Lease p99, direct | Forwarded | Quiet p99, direct |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| None | None | 1 | 32,900 | 1,300 | 25 | 88 µs | 72 ms | 43 ms | 87 ms |
+| None | KMS v2 | 1 | 30,700 | 1,310 | 23 | 101 µs | 68 ms | 42 ms | 78 ms |
+| Metadata | KMS v2 | 3 | 17,400–21,000 | 1,050–1,110 | 17–19 | 147–173 µs | 45–59 ms | 49–79 ms | 162–237 ms |
+| RequestResponse | KMS v2 | 1 | 15,000 | 1,080 | 14 | 193 µs | 44 ms | 50 ms | 251 ms |
+
+**The limit is the gateway's CPU.** It used 2.9 to 3.1 of the 3.5 cores that the apiserver left. At 147 µs each, those 3.5 would store 23,800 a second. In the first two rows the nodes were nearly out of cores too.
+
+A profile at `RequestResponse`, on busy cores, divides the gateway's time thus:
+
+| | Share |
+|---|--:|
+| The library's encoder of records, which is `encoding/json`. Over a third of that is checking and copying the objects' JSON again | 23% |
+| Our decoding and encoding of the objects, and the rest of the record | 14% |
+| One `write` for each record | 6% |
+| Encryption | 6% |
+| What a write costs with neither | about half |
+
+**What stands in the way** is the library's backend, at about 24 µs for each record of `Metadata`, ours included. An encoder of our own, and one `write` for many records, might bring that to a few µs. We kept the library's, so that the log's format is Kubernetes' by construction.
+A policy that omits `RequestReceived` has half as many records. We did not time that, nor a webhook.
+
 ## Tests
 
 `TestDirectIsAuditedAndEncrypted` plays 1,200 generated requests straight to real apiservers and again through the gateway, under a policy with each level, `omitStages` and `omitManagedFields`. It compares the records, and counts them.

@@ -50,6 +50,8 @@ By that figure, a gateway that creates 3,700 Events a second would have kept 2.6
 
 A seed expires three minutes after the plugin's last answer, as at an apiserver. A write that must read a value under a seed that is new here waits 500 ms for the plugin, and is then forwarded.
 
+In [the drill](auditing-direct-writes.md#measured), KMS v2 added 13 µs to a write's 88, and the gateway stored 23 times as many Events as forwarding did.
+
 ## What else is encrypted
 
 With `*.*`, so are the rules and the apiservers' own Leases. The gateway decrypts those that are under a key it writes with, so renewals still need no apiserver after a namespace or a quota has changed.
