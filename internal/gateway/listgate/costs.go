@@ -44,6 +44,8 @@ func (c costs) units(now time.Time, shape Shape) int {
 		return unknownConfinedUnits
 	case !ok:
 		return unknownUnits
+	case shape.indexed && known.bytes < (wideUnits-narrowUnits)*wideBytes:
+		return int(narrowUnits + known.bytes/wideBytes)
 	case known.bytes < wideBytes && known.wait < wideTime:
 		return narrowUnits
 	default:

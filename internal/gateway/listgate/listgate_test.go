@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -307,6 +308,35 @@ func admitted(t *testing.T, g *Gate, request Request) (read *Read) {
 		return nil
 	}
 	return <-verdict
+}
+
+func TestALateCacheDoesNotMakeNodesListTheirPodsOneAtATime(t *testing.T) {
+	const ownPods = "fieldSelector=spec.nodeName%3Da&"
+	for query, want := range map[string]int{
+		ownPods + "watch=1&sendInitialEvents=true": 32, ownPods + "limit=500&resourceVersion=0": 32, ownPods + "resourceVersion=7": 32,
+		// For these an apiserver may read every pod.
+		ownPods + "limit=500": 1, ownPods + "limit=500&resourceVersion=7": 1, "labelSelector=a&resourceVersion=0": 1,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := New()
+			shape, form := ShapeOf(strings.Contains(query, "watch"), "/api/v1/pods", query, "")
+			list := func() *Read { return admitted(t, g, Request{"pods", shape, agents, accounts.Add(1), form}) }
+			for range 50 {
+				read := list()
+				time.Sleep(2 * time.Second)
+				read.Began(http.StatusOK, "")
+				read.Received(filler[:300<<10])
+				read.End(true)
+			}
+			underWay := 0
+			for list() != nil {
+				underWay++
+			}
+			if underWay != want {
+				t.Errorf("%d of %s are under way, and not %d", underWay, query, want)
+			}
+		})
+	}
 }
 
 func TestFewerLargeGetsAreUnderWayThanSmallOnesHoweverSlowTheStoreIs(t *testing.T) {

@@ -15,7 +15,9 @@ type Shape struct {
 	hash uint64
 	// confined reads are of one namespace or one node, and so are mostly narrow.
 	confined bool
-	get      bool
+	// indexed reads are of one node's pods, which an apiserver takes from an index of its cache. If one is slow, it is that cache that is late.
+	indexed bool
+	get     bool
 }
 
 // A Form is how a read's objects end.
@@ -60,7 +62,10 @@ func ShapeOf(watch bool, path, rawQuery, accept string) (Shape, Form) {
 		form, query.Get("continue") != "",
 		path, accept, selector, query.Get("labelSelector"), query.Get("limit"), version, query.Get("resourceVersionMatch"),
 	})
-	return Shape{hash: hash, confined: strings.Contains(path, "/namespaces/") || strings.Contains(selector, "spec.nodeName=*")}, form
+	ofOneNode := strings.Contains(selector, "spec.nodeName=*")
+	exact := version == "given" && query.Get("limit") != "" || query.Get("resourceVersionMatch") == "Exact" || query.Get("continue") != ""
+	fromCache := watch || version != "" && !exact
+	return Shape{hash: hash, confined: strings.Contains(path, "/namespaces/") || ofOneNode, indexed: ofOneNode && fromCache && strings.HasSuffix(path, "/pods")}, form
 }
 
 // ShapeOfGet takes a read of one object, given its resource, or of a document such as OpenAPI's, given its path.
