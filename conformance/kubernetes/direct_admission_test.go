@@ -205,7 +205,7 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		d.awaitWays(t, ".* denied request.*", "forwarded")
 	})
 	t.Run("Encryption", func(t *testing.T) {
-		restart(t, "stores other bytes", usual, "--encryption-provider-config="+d.file("true.yaml", strings.Replace(encryptsSecrets, "secrets", "events", 1)))
+		restart(t, "it encrypts them: give the gateway a copy", usual, "--encryption-provider-config="+d.file("true.yaml", strings.Replace(encryptsSecrets, "secrets", "events", 1)))
 		d.awaitWays(t, "forwarded", "direct")
 	})
 	t.Run("UnifiedPortAndDefaultTTL", func(t *testing.T) {
