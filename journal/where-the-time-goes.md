@@ -234,3 +234,40 @@ Since that run, EndpointSlices are compressed and Events get two thirds of a ful
 Only tunnels and starved hosts can show whether those bring back 150,000 Events a second. The same machines then show how long 60,000 nodes take to reconnect, which nobody has measured.
 
 The scheduler's 47 pods a second were probably the drill's own doing. A part's pods fit one node in thirty, so it filtered 18,000 nodes to find 600 to score. This time it scores none, and so takes the first that fits.
+
+## Fifth run: 47aa449c
+
+**For the first time most of the rollout was undone: 26 of 30 parts, in 110 s at the median.** No node was marked, no renewal failed, no answer was wrong, and every stored Event was delivered. The lease p99 and the rate of Events were still missed.
+
+17 parts ended while they registered, of [a fault in the gate for lists](bugs/nodes-listed-their-pods-one-at-a-time.md). They were started again under new names, so the cluster also had their 34,000 dead Nodes. Reconnection was not played, since a part plays only one case.
+
+| Before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the node | 10 ms, since a round trip took 3 ms | 52 ms | 287 to 451 ms in each 10 s |
+| An Event | 16 ms | 106 ms | 1.2 to 2.4 s |
+| A pod's get; its write, at the router | 6; 12 ms | 23; 49 ms, the means. They were 70 and 109 | |
+| A healthy pod's status | 30 ms | 310 ms | 0.7 to 5.7 s |
+| Events a second | 152,000 offered | **112,000 stored** | |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 61 | 18 | 0 | 13 | 9 | **Cores.** They bound the undo |
+| Gateways, with routers | 25 | 28 | 0 | 15 | 32 | Each sent 18 MB a second, half as much as before. **Yet its tunnel still took 0.73 of its core** |
+| Stores | 19 | 28 | 6 | 14 | 33 | Leaders left the two starved machines |
+| Nodes | 23 | 19 | 0 | 23 | 35 | Answers, and their hosts |
+
+**The gateways fell into two kinds.**
+
+| Gateways | Link called full | Events a second, each | A renewal at the gateway, mean | Over 100 ms |
+|---|--:|--:|--:|--:|
+| Six | 11 to 29% of the time | 8,900 to 10,900 | 19 to 23 ms | 0.2% at most |
+| Six, three of them on starved hosts | 58 to 100% | 4,400 to 13,500 | 36 to 80 ms | 5 to 21% |
+
+- **Wrong guess:** I had taken bytes for the tunnel's cost. Halving them saved it nothing, so it is packets, and an Event needs a request and an answer at least. Such a link seems to carry about 10,000 Events a second beside the rest.
+- On a full link the window swung between 64 KB and 4.7 MB, so the queue kept coming back.
+- Gateways share connections evenly, but not work. One with a full link sends nobody to one with room.
+- The lost gateway's watches were back in 4 s at the median and 12 s at the p99, from when each broke. That p99 had been 32 s. The lease p99 was seconds for 20 s, of which 16 are a kubelet's wait for its ping.
+
+## Lists for 32 apiservers
+
+One machine cannot show whether 32 apiservers that all list 2.4 million pods fill the stores' links evenly, nor whether their watches stay current through the loss of a store and a zone. That takes 20 stores, since five stripes then have 15 links of their own, and 32 machines of routers.
