@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"fmt"
+	"net/http"
 	"testing"
 )
 
@@ -57,4 +58,26 @@ func TestLargeResourcesAreGzippedForANodesPrograms(t *testing.T) {
 	}
 	r.awaitServed(store, 0)
 	eventually(t, "the watches' room", func() bool { return r.handler.room.FullOfWatches() == 0 && r.handler.watches.open.Load() == 0 })
+}
+
+// The feed could go on from the caller's version, but has neither the objects nor the bookmark that ends them.
+func TestAWatchThatGetsNoSnapshotStillGetsItsInitialEvents(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	apiserver := store.apiserver()
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Remote-User") == "" && r.URL.Query().Has("sendInitialEvents") {
+			w.WriteHeader(http.StatusTooManyRequests)
+			return
+		}
+		apiserver(w, r)
+	})
+	version := store.put("services", "shop", "web", 10)
+	defer r.node().watch(allServices, version).Close()
+	r.awaitServed(store, 1)
+	w, _ := r.watchAs("kube-proxy/v1.34.3", allServices+withInitials, version)
+	defer w.Close()
+	later := store.put("services", "shop", "web", 10)
+	w.want(t, "BOOKMARK", version)
+	w.want(t, "MODIFIED", later)
 }

@@ -53,7 +53,7 @@ func (t *takeover) Began(status int, fields []h2.Field, last bool) {
 	defer t.mu.Unlock()
 	encoding, accepted := acceptedEncoding(status, fields)
 	accepted = accepted && !last && h2.Value(fields, "content-encoding") == ""
-	if accepted && t.read.Gzipped() && t.resumeLocked(encoding, fields) {
+	if accepted && t.read.Gzipped() && !t.read.NeedsSnapshot() && t.resumeLocked(encoding, fields) {
 		return
 	}
 	t.request.Began(status, fields, last)
