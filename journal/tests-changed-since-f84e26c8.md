@@ -100,3 +100,17 @@ Every test file that lost a line was read. None gained a skip, a replay or a ret
 | Leadership that circles, which was a known bug | Its replicas are starved | Justified by its subject. The old scene still fails, with 36 to 38 handovers in 15 s: complaints of every leader on sound machines move each one |
 | Which replicas serve lists' pages | The leader is one of them, unless it leads a critical shard or a flood | It states the new rule, with two more cases |
 | Three scenes of the simulation | [Their rare failures](bugs/a-second-failover-waited-for-a-gap.md#the-rare-failures-of-the-scenes) | Changed by this reader, so not judged here |
+
+### A second reading
+
+By a reader who wrote neither these tests nor the code under them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAnIdleStripeThatIsCalledReplacesASilentLeaderAsSoonAsAnIdleShard` | The same 450 ms, which must now be met, in six phases. The test calls the followers itself after 120 ms | Justified, but narrower. The old test was not wrong: what it showed is still so, and is now a stated limit in `docs/stripes.md` with no test but this one's 2.5 s wait. That a router makes the call is shown apart, by `TestFollowersAreCalledWhenADozingLeaderDoesNotWake`. Neither test joins the two |
+| `TestLeadershipDoesNotCircleWhenRoutersComplainOfEveryLeader` | The same limits, which must now be met, with late ticks | Justified. The old scene was wrong: it stood for starved machines and had none, so nothing told it from the cuts that `TestEveryCutOfALeaderFromItsRoutersIsShort` wants answered at once |
+| `TestAllStripesTogetherMakeNoMoreEntriesForBeingMany` | The same limit, with the pace of an ordering leader that is short of CPU | Outdated by design, and as strict for that case. With CPU to spare the limit is gone on purpose, which `TestWidthAddsNoWaitWhileCPUIsAmple` shows. The test hands the pace over itself, so it does not show that a stripe hears it |
+| `TestDirectFollowsTheAPIServers/Encryption` | It waits for another reason in the log | Outdated, and stricter: the new text is that of one cause. The check of the ways is unchanged |
+| `TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded` | Status codes, and the object only in an answer | Outdated, and stricter. The outcomes and the counts of swaps are unchanged |
+| The simulation's `openGaps` | It first waits for earlier gaps to be filled | As strict. The wait is bounded and fails the test, and sets the scene |
+| The simulation's losses of a zone | `leapBytes` is the product's 8 MiB, where it was 0 | An easier scene under the same limits. Justified, since those limits are promises about the product's settings. These scenes no longer time a leap over a small gap |
