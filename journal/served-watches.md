@@ -62,7 +62,7 @@ Absent objects and whole resources are not carried over, since an object may hav
 The first form had workers on half of the cores, and no more. On a link of 300 Mbit/s that fan-out filled, a renewal took 1,530 ms in the median, and 6,400 ms at the 99th percentile.
 TCP cannot help, and nor can `netpace`: each of thousands of sockets sends one event, inside its first window.
 
-So all answers share one window of unacknowledged bytes (`served/link.go`). Sixteen writes in a window are marked, and `TCP_INFO` tells when one is acknowledged. The shared queue keeps its order,
+So all answers share one window of unacknowledged bytes (now `linkqueue`, which [Events share](renewals-first-on-the-link.md)). Sixteen writes in a window are marked, and `TCP_INFO` tells when one is acknowledged. The shared queue keeps its order,
 so the newest acknowledged mark passes all before it, and slow or vanished nodes hold nothing up. With that and `TCP_NOTSENT_LOWAT`, the same test gave 9.6 and 18 ms, at the same 3,090 events a second. We did not time the two apart.
 
 The first rule grew the window only if it was still full after some marks had passed. In a simulated link of 10 Gbit/s all marks had passed at each look, so it never grew, and used 11%. It now grows after any wait whose marks came back in time.
