@@ -23,9 +23,9 @@ The rest of the 4.4 were the routers' packets to the stores, and these:
 |---|---|---|
 | Bookmarks of 250,000 served watches | 4,200 packets a second, and as many acknowledgements | Two for each connection in a minute, by design. With 300 nodes, small packets outwards fell from 321 a second to 95 |
 | An EndpointSlice of 100 endpoints, to one node | 12.7 KB. With 0.4 changes a second, that is the 26 MB | About 4.6 KB |
-| A pod's status | Three whole pods of 9 KB: the GET's, the PATCH's and the watch's. The GET's answer took up to three packets | The same bytes, and one packet for each |
+| A pod's status | Three whole pods of 9 KB: the GET's, the PATCH's and the watch's. The GET's answer took up to three packets | The same bytes. The parts of such an answer now wait for each other, which we did not count again |
 
-No ping came from a kubelet's connection. kube-proxy pings only after a silence.
+The gateway pings no node, and a node pings only after a silence.
 
 ## The changes
 
@@ -70,7 +70,7 @@ A quiet machine with 32 AMD EPYC cores, three runs of each build in turn, with [
 
 | | b198b54d | Now | Limit |
 |---|--:|--:|---|
-| Bytes for one event at one node, with all headers | 12,525 to 12,577 | 4,731 to 4,750 | About 2,500: the random part of 100 endpoints |
+| Bytes for one event at one node, with all headers | 12,525 to 12,577 | 4,731 to 4,750 | About 2,500, by estimate: the random part of 100 endpoints |
 | The gateway's CPU for it, net of the run with no changes | 28 to 30 µs | 22 to 23 µs | About 16 µs: 11 for the write, and 5 for reading the WINDOW_UPDATE. The aim of 20 is missed |
 | The node's CPU for it | 70 to 73 µs | 140 to 147 µs | |
 | The lease p99 meanwhile, with all nodes on seven cores | 32 to 57 ms | 30 to 56 ms | 9 to 26 ms with no changes |
