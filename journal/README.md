@@ -65,6 +65,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [resumed-watches](resumed-watches.md): The gateway continues a watch at another apiserver, unseen by its caller.
 - [reads-beside-an-apiserver](reads-beside-an-apiserver.md): How served and resumed reads are compared with an apiserver's.
 - [routers-beside-the-gateways](routers-beside-the-gateways.md): A gateway prefers the routers on its own machine.
+- [renewals-first-on-the-link](renewals-first-on-the-link.md): Events, lists and fan-out share one window, and answers are held, not refused.
+- [packets-to-nodes](packets-to-nodes.md): The packets and bytes of an Event, a renewal and a status are counted, and shared watches are gzipped.
 - [upgrades-of-kubernetes](upgrades-of-kubernetes.md): Which releases pass, the probe as a node, and the newest libraries in CI.
 - [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
 
