@@ -36,7 +36,7 @@ All ran on three cores of a busy machine.
 | A real kubelet and kube-proxy, with and without `WatchListClient`. Each apiserver was killed, both were frozen for 20 s, the gateway was killed, and both restarted | Volumes and iptables rules were current within 5 s each time. Ten of their watches were served |
 | A second node asked for the first one's Secret, ConfigMap and Node in 198 ways, with repeated, escaped and conflicting selectors and paths, while those changed | Nothing leaked, and each read that brought an object was in the audit log. In my first run a header kept all of them from being served, so that run proved nothing |
 | Rights were revoked while others watched the same objects | The next request was refused in every form, and open watches ended at their timeout |
-| Both apiservers were killed, and a third changed some objects meanwhile | No wrong list or event in nine runs. This is `trials/reads-while-all-apiservers-restart.patch`. It belongs in the test once it has run twenty times |
+| Both apiservers were killed, and a third changed some objects meanwhile | No wrong list or event in nine runs. This is `trials/reads-while-all-apiservers-restart.patch`. It belongs in the test once it has run twenty times on one build. It has since passed twelve more runs, on builds near 47aa449c |
 | The store was restored beneath the feeds, with and without a restart of the apiserver | Served watches ended within a second or so, and versions from before got 410 |
 
 **Not tried:** the bound of an hour on a watch, which was only read.

@@ -1,0 +1,67 @@
+# When every node reconnects
+
+## The problem
+
+The aim is that 60,000 nodes which all reconnect have their 3 million watches open again in 20 s. Each opening [goes to an apiserver as its caller](served-watches.md#why-no-right-is-remembered), so we took the apiservers for the limit, and set out to ask them less.
+Nobody had played the case. The drill now has it, as `reconnected-nodes`. **The gateway's TLS handshakes cost as much as all the apiservers' work.**
+
+## Asking more cheaply
+
+An apiserver's CPU for one request, with 32 at a time and 4,800 of each kind, in three rounds. It was Kubernetes 1.34.3 on etcd, on four cores of a busy machine.
+
+| The question | ms |
+|---|---|
+| The caller's watch, cancelled at its head, as today. The front proxy's authority has an ECDSA key, as in the drill | 0.64; 0.47; 0.50 |
+| That with RSA-2048, which kubeadm makes | 0.49; 0.42; 0.41 |
+| With RSA-3072 | 0.79; 0.68; 0.73 |
+| With the proxy's own certificate as the authority, so that no signature is checked. So too in the next four | 0.43; 0.42; 0.46 |
+| A watch from version 1, which ends at once | 0.46; 0.42; 0.42 |
+| A list of the one object | 0.43; 0.39; 0.51 |
+| A list of the node's 20 pods | 2.24; 2.16; 2.63 |
+| `/version`, refused with 406: the filters alone | 0.30; 0.29; 0.35 |
+| A SubjectAccessReview, with a token | 0.58; 0.64; 0.67 |
+
+We had expected a review to be the cheap way. It is the dearest, and no request costs under two thirds of today's. No review takes several objects. So a node costs about 50 × 0.5 = 25 ms, 60,000 need 75 cores for 20 s, and only not asking would change that.
+
+## Not asking
+
+| Option | Most that it could gain | Why not |
+|---|---|---|
+| Remember each answer for some minutes | One node in twelve comes back to the same gateway, so 8%. Steady renewals are 1,900 a second, or one core | A revoked right would linger, and the gateway would have to log the reads |
+| Let a list's answer stand for the watch after it | Half, when a lost gateway's nodes list again | A role may grant one verb without the other. From 1.35 a kubelet makes one request anyway |
+| Grant what the node's own pods mount | 25 ms a node would be about 7: nine questions and a list of its pods | That list is the storm that we set out to prevent, 12 GB at full size. And it copies the Node authorizer |
+| Answer at once, and ask before the first event | Four fifths | A caller with no right gets 200, and learns when the object changes |
+| **Ask for all, and for mounts last** | No CPU. But what a node needs is back after the first fifth of the work | Chosen: see [arriving-nodes.md](arriving-nodes.md) |
+
+So a refusal still holds from the next request. [`trials/unasked-mounts.patch`](trials/unasked-mounts.patch) serves resumed mounts with no question at all. It is unsafe, and bounds what any of these could gain.
+
+## Fifty handshakes
+
+Go's client dials once for each request that finds no connection, and keeps the first that is ready. We [knew that](gateway-faults.md) from nodes with three or four requests. A node with pods has 50.
+In a profile of 200 nodes' return, handshakes took 5.3 of the gateway's 8.0 s, and relaying and serving the watches 1.7. For 60,000 nodes that is 1,600 core-seconds, beside the apiservers' 1,500.
+
+Nothing in a ClientHello tells a spare dial from a needed one, and load balancers hide the address. But a spare one that is dropped never returns, while a node that has no connection dials again a second later.
+So while five in six finished handshakes were closed without a request, the gateway drops any that has waited a second (`greeting/spares.go`). We had once taken such a rule out, since it would fail the first write of a client among a crowd of different ones. Such a crowd has no spares, so it is not dropped.
+
+The first runs found a bug too. On one core, each handshake found the one place free, so thousands queued in Go's scheduler before all other work. The gateway missed its pulse, and its parent ended it.
+
+| 200 nodes, with the gateway on one core of a busy machine | Watches open again: median | Last | Renewals that failed |
+|---|--:|--:|--:|
+| Before, two runs | 17; 21 s | 20; 25 s | 157; 233 |
+| Dropping alone, after 0.5 s, two runs | 17; 14 s | 20; 19 s | 156; 135 |
+| Handshakes yield to their queue | 4.6 s | 9.2 s | 0 |
+| That, and dropping after 0.5 s, two runs | 3.4; 3.0 s | 7.4; 7.8 s | 0 |
+| That, and dropping after 1 s, as it is now | 4.1 s | 9.3 s | 0 |
+
+In the first three runs the nodes shared the gateway's core. They dialled little faster than it could answer, so few handshakes ever waited a second, and **these runs show no clear gain from dropping.** The lease p99 was 4.4 to 5.1 s in the last three rows.
+
+## Faults with 1,000 nodes
+
+Not yet timed in three runs. With 200 nodes and 10,000 watches on busy cores, a killed apiserver and then a freeze broke none, and no node listed again. A restarted gateway had 196 of 400 connections after 32 s, with one relist. Each is one run.
+
+## What stands in the way
+
+- **Renewals wait for seconds while all nodes reconnect,** since each needs one of its node's 50 handshakes. A balancer that passed the node's address would let the gateway give each node one first.
+- **At full size about 70 watches a second count as broken with no fault,** of some 1,300 that reach their timeouts. We did not trace them. A clock that gains 50 parts in a million would end a watch 20 ms before its node expects, which the drill counts.
+- **When all apiservers restart together, each node still lists seven times.** Six of those are served from shared lists, and cost an apiserver one question each, but their bytes go to every node.
+  No apiserver can show that nothing came and went in the gap, since all their histories begin after it. The store could, to a gateway that may read those keys.
