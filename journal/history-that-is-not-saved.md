@@ -38,6 +38,17 @@ The replicated state compacts as before, so no rule changes and old logs replay 
 So a router tells the leaders twice a second while its feed, or a watcher that is still reading, is 4 s behind. They then mark their compactions for 30 s. A watcher that has stopped reading costs nothing, and loses its place as before.
 We first meant each replica to notice late reads by itself. But catch-up goes to whichever replica is idlest, and one that had seen none would have answered "compacted".
 
+## What it gains
+
+On [the rig for lists](many-lists-at-once.md#measurements), disks of 700 MiB kept 8 s of a job of 3,000 writes a second. A slow client needed 27 s for its list. Each build ran once.
+
+| | Before | Now |
+|---|---|---|
+| The list | Failed three times in 51 s, and we gave up | Ended at 27.4 s, at the first try |
+| Its watch | | Current 2 s later |
+
+Such disks also made about a tenth of the job's writes fail, in both builds.
+
 ## Tests
 
 A seeded model plays one store that compacts for want of disk beside one that compacts alike for no reason, and one that never does. The first two must write the same snapshots, and the first and third give the same reads.

@@ -68,6 +68,14 @@ The machine was the limit of the last three columns: with the clients' decoding,
 It costs each apiserver 16 GB for its two routers, or 48 with encrypted pods. It gains nothing when the routers restart too, and little for real pods, which pack seven times better.
 **It is the design to finish if pods are encrypted,** or if the stores' links cannot be had.
 
+What each change gains: one apiserver with two routers lists 240,000 pods from one group, on links of 0.8 Gbit/s. The limit is 70,000 pods a second from two links, and 105,000 from three.
+
+| Thousands of pods a second | The first list, in fresh memory | The second | The third |
+|---|--:|--:|--:|
+| Before | 18 | 28 | 29 |
+| From all three replicas | 21 | 36 | 37 |
+| And every other page read early | 22 | 45 | 47 |
+
 One apiserver lists 120,000 pods with no limit on the links. Four rigs ran side by side, on 8 cores each. Figures are the routers' and the replicas' core-seconds for a GB, in the last of three lists. The first took up to three times as much, for fresh memory.
 
 | | Before | Now | Thousands of pods a second |
@@ -81,12 +89,15 @@ One apiserver lists 120,000 pods with no limit on the links. Four rigs ran side 
 | Ten stripes, pages of 10,000 | 3.3 + 2.8 | 3.1 + 3.1 | 42; 39 |
 | Pages of 500 | 4.6 + 5.7 | **3.3 + 4.3** | 28; 26 |
 
+With the machine to itself, one group took 2.1 + 0.7 s in two lists of four, and 3.4 and 3.9 in all in the others. It listed 42,000 to 56,000 pods a second, and streamed 85,000 to 92,000.
+
 **The aim for CPU is missed, and only small pages of stripes gained.** The replicas' figure includes the idling of 33 of them on ten stripes, which we did not take apart.
 
 ## What failed
 
 - **Keeping every stripe's values packed until the merge** saves a copy, but one core then unpacks them all. A stream of ten stripes fell from 68,000 pods a second to 42,000 to 54,000.
-  It is now done only for an early page, and for one that reads a quarter more than it takes. The table has the first form.
+  It is now done only for an early page, and for one that reads a quarter more than it takes. The table has the first form. With the second, a stream made 60,000 to 65,000 against the old build's 61,000 to 64,000,
+  and pages of 10,000 made 40,000 to 48,000 against 34,000 to 41,000. Pages of 500 take a quarter less CPU, and are a tenth slower.
 - **Prefetching the output, and fixed-size copies in the unpacker,** were both lost in the noise of a busy machine, at 5.3 to 7 µs a pod.
 
 ## What stands in the way
