@@ -47,7 +47,7 @@ On [the rig for lists](many-lists-at-once.md#measurements), disks of 700 MiB kep
 | The list | Failed three times in 51 s, and we gave up | Ended at 27.4 s, at the first try |
 | Its watch | | Current 2 s later |
 
-Such disks also made about a tenth of the job's writes fail, in both builds.
+On such disks writes also failed in both builds: 16,400 in the old one's 57 s, and 14,800 in the new one's 35. We did not look into when.
 
 ## Tests
 
