@@ -14,7 +14,8 @@ The faults were kills and pauses of two processes at a time, crashes of a machin
 | `faultcheck`, busy | Six stripes, bulk | 41 | 248,000 writes, 21,000 reads | 0 |
 | A crowd of 68 listers | Four stripes | 19 | 22,000 lists | 0 |
 | Old revisions, watches from them, and Compacts, on disks so small that history was kept in memory alone | Plain, and two stripes | 27 | 70,000 lists, 4,400 replayed events | 0 |
-| All of those across the upgrade from f84e26c8 and `finalize`, twice, with no packet loss | Three shards | 72 | 74,000 writes, 45,000 lists | 0 |
+| All of those across the upgrade from f84e26c8 and `finalize`, three times, with no packet loss | Three shards | 101 | 105,000 writes, 67,000 lists | 0 |
+| That upgrade and `faultcheck` again, with routers that share gets' stamps | Plain and striped | 76 | 156,000 writes, 19,000 lists | 0 |
 
 No revision was served after a Compact past it had been answered.
 
@@ -31,3 +32,5 @@ No revision was served after a Compact past it had been answered.
 | A flood from a workload drawn at random | The dashboard's queries named its namespace, and `keyspace top` the workload |
 
 The libraries logged a line for each value that they could not decrypt, and three for each lost audit record. That is now limited.
+
+**Missed.** The real kube-proxy passed while [a gzipped watch could lose its initial events](bugs/a-gzipped-watch-lost-its-initial-events.md), which another reader found. That needs a snapshot that fails, and none of these runs forced one.
