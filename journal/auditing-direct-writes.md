@@ -74,6 +74,20 @@ A profile at `RequestResponse`, on busy cores, divides the gateway's time thus:
 **What stands in the way** is the library's backend, at about 24 µs for each record of `Metadata`, ours included. An encoder of our own, and one `write` for many records, might bring that to a few µs. We kept the library's, so that the log's format is Kubernetes' by construction.
 A policy that omits `RequestReceived` has half as many records. We did not time that, nor a webhook.
 
+### The quiet tenant
+
+With audit, its p99 is 162 to 251 ms, where the aim is 100. Our guess is the queue of records, which is first come first served and takes no seats away. We tried two changes, on a machine that was **not quiet**, with 1,000 nodes,
+`RequestResponse` and KMS v2, and the gateway saturated on one core.
+
+| | Runs | Events/s | Lease p99 | Quiet p99 |
+|---|--:|--:|--:|--:|
+| With no audit or encryption | 2 | 9,600–10,000 | 156–219 ms | 177–281 ms |
+| As it is | 3 | 4,100–6,800 | 117–180 ms | 161–208 ms |
+| The queue's wait takes seats away | 3 | 5,100–5,900 | 161–175 ms | 184–238 ms |
+| That, and a worker yields after 8 records | 3 | 3,000–5,900 | 63–133 ms | 139–504 ms |
+
+The first change gained nothing there. The second may halve the lease p99, but the runs differ too much to say. Both are in [a patch](trials/audit-queue-lag.patch), which needs the four-core drill on a quiet machine.
+
 ## Tests
 
 `TestDirectIsAuditedAndEncrypted` plays 1,200 generated requests straight to real apiservers and again through the gateway, under a policy with each level, `omitStages` and `omitManagedFields`. It compares the records, and counts them.
