@@ -103,3 +103,8 @@ The stages' medians come from different samples, and the two that say "about" ar
 2. **A stripe's packets with each router.** At 24 stripes and 32 routers a pair carries 26 events a second, so nothing batches, and an event takes 11 packets. Stripes' leaders and routers have 13 of the 16 cores.
    That is also what filled the one-core stores' leaders while their followers were 60 to 80% idle, so I expect no gain on 99 of them, and did not run that. Followers that took a share of the routers' connections and forwarded in batches would use those cores.
 3. **The ordering leader still answers 1.7 questions for each report.** A report could be the question, if its answer said that no range delete had a reservation. That needs a flag each way.
+
+## The thresholds came down
+
+With 120,000 nodes on [separate machines](where-the-time-goes.md#120000-nodes-and-32-apiservers), the two stores that led most stripes sent over 60,000 packets a second. That filled the one thread of their tunnels while a third of their cores were idle, so they waited only about two thirds as long as before.
+The shortage now begins at 35% busy, and is full from 60%. The figures above are of the earlier 50 and 75%.

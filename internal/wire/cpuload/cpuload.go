@@ -28,7 +28,8 @@ func (s Shortage) Between(calm, short time.Duration) time.Duration {
 
 const (
 	// There is no shortage while the cores are busy for less than calmShare of the time, and a full one from shortShare.
-	calmShare, shortShare = 0.5, 0.75
+	// That is well below all of the time, since the one core that handles a machine's packets can be full while a third of its cores are idle.
+	calmShare, shortShare = 0.35, 0.6
 	// Longer waits make the cores less busy. So that the two do not swing, each sample closes only this part of the gap to a lower figure.
 	fallShare = 0.25
 

@@ -72,12 +72,12 @@ func TestAShortageComesAtOnceAndGoesSlowly(t *testing.T) {
 			length      time.Duration
 			least, most Shortage
 		}{
-			{0.4, sampleEvery / 2, Full, Full}, // nothing has been measured yet
-			{0.4, time.Second, None, None},
+			{0.3, sampleEvery / 2, Full, Full}, // nothing has been measured yet
+			{0.3, time.Second, None, None},
 			{0.9, sampleEvery + sampleEvery/10, Full, Full},
 			{0.1, sampleEvery, 0.5, 0.9},
 			{0.1, 4 * time.Second, None, 0.01},
-			{0.625, time.Second, 0.49, 0.51},
+			{0.475, time.Second, 0.49, 0.51},
 		} {
 			got := m.run(g, step.share, step.length)
 			if got < step.least || got > step.most {

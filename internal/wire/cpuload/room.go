@@ -15,7 +15,7 @@ const (
 	// Moving work costs something, so the room is judged by about this many samples.
 	roomSamples = 15
 
-	fullShare = 0.9 // of the cores' time that is busy
+	crowdedShare, fullShare = 0.75, 0.9 // of the cores' time that is busy
 	// A process sees little of what its packets cost. So others have taken a full machine only if it has less than this part of the busy time.
 	ownPart = 1.0 / 8
 	// Of very little work a host withholds a large part by chance, so a machine counts as wanting at least this share of its cores' time.
@@ -41,7 +41,7 @@ func (r *recent) room() Room {
 	return Room{
 		Known:    true,
 		Withheld: r.withheld / max(r.busy, leastWantedShare*(r.busy+r.idle)),
-		Busy:     r.busyShare() >= shortShare,
+		Busy:     r.busyShare() >= crowdedShare,
 		Taken:    r.busyShare() >= fullShare && r.own < ownPart*r.busy,
 	}
 }
