@@ -271,3 +271,31 @@ The scheduler's 47 pods a second were probably the drill's own doing. A part's p
 ## Lists for 32 apiservers
 
 One machine cannot show whether 32 apiservers that all list 2.4 million pods fill the stores' links evenly, nor whether their watches stay current through the loss of a store and a zone. That takes 20 stores, since five stripes then have 15 links of their own, and 32 machines of routers.
+
+## 120,000 nodes and 32 apiservers
+
+This is the store's own drill, `largest-cluster`, on d5cdae5e: 2.4 million pods, 18,000 pod writes and 150,000 Events offered a second, for ten minutes. A store lost power at 150 s, a zone was cut off for 30 s at 360, and all apiservers listed anew at 440.
+**It missed every target of speed, and by more than [the earlier runs](the-largest-cluster.md) did.** No answer was wrong, no node was declared dead, and no pod was lost.
+
+| | The limit, or the target | Best part | Half | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| An apiserver's pod watch, p99 | 1 s | 1.6 s | 44 s | 365 s | **Their hosts.** The four that lost under 7% of their time were 2 to 5 s late, and the five that lost 28% or more were over 140 s late |
+| Its list of all pods | 38 s, by the stores' links | Not done in 193 s | | | None began again. Each had listed 15 to 25 GB of all resources when the drill ended |
+| Lease p99 | 100 ms | 129 ms | 134 ms | 266 ms | The lease stores' hosts withheld 41% |
+| Events stored a second, by all | 150,000 | | 105,000 | | See below |
+
+| Share of the time before the faults, % | Sending | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|---|
+| 5 stores of Leases and the pods' order | 18 | 41 | 30 | Their hosts |
+| 15 stores of stripes | 23 | 18 | 40 | **Two tunnels.** Leaders had left the starved machines, and two stores sent 61,000 and 63,000 packets a second, with their tunnels' thread 95% busy. Seven others sent 11,000 or fewer |
+| 32 apiservers' machines | 24 | 19 | 30 | One router's merging of pods |
+
+- **A router merges a shard's changes on one thread,** at 55 µs each, so 18,000 a second need a whole core. Any time that a host withholds becomes lateness. That must be spread over cores, or made cheaper, before the first row can hold.
+- During the lists a stripe's store sent 75 MB a second, where its link can carry 400. The default shard's three sent 118 to 231. So the lists were not bound by bytes. They shared the tunnels with the flood's packets, and the routers' cores with the watches.
+- 19 parts each counted one write as never delivered. As many had a pod watch that was still behind when their apiserver restarted, and the drill counts one for a watch that does not reach its revision in time.
+- The earlier runs stored 149,000 Events a second, on other hosts. This run cannot tell whether the hosts or the changes since then cost the rest.
+
+## Two last questions of this stage
+
+1. Six of twelve gateways had full links. With twenty, does the lease promise hold at 150,000 Events a second?
+2. Has the store become slower at 120,000 nodes? f84e26c8 and the present build each play a minute of that load in turn, on the same 52 machines.
