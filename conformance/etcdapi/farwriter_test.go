@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -77,34 +78,46 @@ func TestASwapIsNotOvertakenByItsOwnGet(t *testing.T) {
 	const swaps = 100
 	cluster := harness.Start(t, harness.Options{Config: plainAndStriped["plain"]})
 	client := cluster.Dial(nil, cluster.Endpoints("")[0])
+	elsewhere := cluster.Dial(nil, cluster.Endpoints("")[1])
 	put(t, client, defaultKey, "")
-	for range swaps {
-		unchanged := clientv3.Compare(clientv3.ModRevision(defaultKey), "=", get(t, client, defaultKey).Kvs[0].ModRevision)
-		reply, err := client.Txn(within(t)).If(unchanged).Then(clientv3.OpPut(defaultKey, "")).Else(clientv3.OpGet(defaultKey)).Commit()
-		if must(t, err); !reply.Succeeded {
-			t.Fatal("a swap failed")
+	swapAfterGetsOf := func(reader *clientv3.Client) {
+		for range swaps {
+			unchanged := clientv3.Compare(clientv3.ModRevision(defaultKey), "=", get(t, reader, defaultKey).Kvs[0].ModRevision)
+			reply, err := client.Txn(within(t)).If(unchanged).Then(clientv3.OpPut(defaultKey, "")).Else(clientv3.OpGet(defaultKey)).Commit()
+			if must(t, err); !reply.Succeeded {
+				t.Fatal("a swap failed")
+			}
 		}
 	}
 	overtaken := regexp.MustCompile(`keyspace_replica_overtaken_writes_total\{.*\} (\d+)`)
-	count := func() string {
+	count := func() int {
 		response, err := http.Get("http://" + cluster.Status().Shards[0].Replicas[0].Admin + "/metrics")
 		must(t, err)
 		defer response.Body.Close()
 		text, err := io.ReadAll(response.Body)
 		must(t, err)
-		return string(overtaken.FindSubmatch(text)[1])
+		n, err := strconv.Atoi(string(overtaken.FindSubmatch(text)[1]))
+		must(t, err)
+		return n
 	}
-	if n := count(); n != "0" {
-		t.Errorf("%s of %d swaps were sent twice", n, swaps)
+	swapAfterGetsOf(client)
+	if n := count(); n != 0 {
+		t.Errorf("%d of %d swaps were sent twice", n, swaps)
 	}
 
-	// A get through another router does overtake a write, which shows that the metric counts.
-	elsewhere := cluster.Dial(nil, cluster.Endpoints("")[1])
-	for deadline := time.Now().Add(harness.Patience); count() == "0"; {
+	// Stock clients take their machine's two routers in turn. One that has just been slow to answer a probe counts as far, and is overtaken.
+	swapAfterGetsOf(elsewhere)
+	before := count()
+	if before > swaps/2 {
+		t.Errorf("%d of %d swaps were sent twice after a get through the machine's other router", before, swaps)
+	}
+
+	// A swap that fails at another router does overtake a write, which shows that the metric counts.
+	for deadline := time.Now().Add(harness.Patience); count() == before; {
 		if time.Now().After(deadline) {
 			t.Fatal("no write is counted as overtaken")
 		}
-		get(t, elsewhere, defaultKey)
+		must(t, conflict(within(t), elsewhere, defaultKey))
 		put(t, client, defaultKey, "")
 	}
 }

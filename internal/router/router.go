@@ -35,6 +35,7 @@ import (
 	"example.com/keyspace.git/internal/router/doorman"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/tracing"
+	"example.com/keyspace.git/internal/wire/readstamps"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardclient"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -52,8 +53,9 @@ type Options struct {
 	Cluster *topology.Cluster
 	ID      string
 	Tenure  shardclient.Tenure
-	RunDir  string       // for files that outlive the process
-	Trust   *trust.Store // nil for plaintext
+	RunDir  string            // for files that outlive the process
+	Stamps  *readstamps.Table // shared with the machine's other routers, or nil
+	Trust   *trust.Store      // nil for plaintext
 	Log     *slog.Logger
 	Admin   *http.ServeMux // gets /status, /readyz and /livez
 	Metrics prometheus.Registerer
@@ -72,6 +74,7 @@ type router struct {
 	self                *topology.Router
 	tenure              shardclient.Tenure
 	runDir              string
+	stamps              *readstamps.Table
 	log                 *slog.Logger
 	admin               http.Handler
 	clusterID, memberID uint64
@@ -165,7 +168,7 @@ func newRouter(o Options) (*router, error) {
 	}
 	r := &router{
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, trust: o.Trust, scheme: "http://",
-		tenure: o.Tenure, runDir: o.RunDir,
+		tenure: o.Tenure, runDir: o.RunDir, stamps: o.Stamps,
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),

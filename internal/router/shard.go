@@ -107,7 +107,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
 	s.groups = map[string]*shardclient.Client{}
-	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store, OwnBytes: r.historyBytes / 4}
+	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store, Stamps: r.stamps, OwnBytes: r.historyBytes / 4}
 	place := slices.Index(r.cluster.RoutersOf(of), r.self)
 	options.Seat = 1 + place + place/2 // an apiserver has a pair, and may favour the first
 	s.client = stripes.Connect(options, func(o shardclient.Options) *shardclient.Client {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica/faults"
+	"example.com/keyspace.git/internal/wire/readstamps"
 )
 
 // Options describe the replica that ForReplica serves.
@@ -93,7 +94,7 @@ func pacePath(runDir, dir string) (string, error) {
 	return sharedPath(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, bucketLayout))
 }
 
-// RemovePace frees what ForReplica shares. Call it once every replica with that runDir has stopped.
+// RemovePace frees what ForReplica and OpenReadStamps share. Call it once every process with that runDir has stopped.
 func RemovePace(runDir, dir string) error {
 	path, err := pacePath(runDir, dir)
 	if err != nil {
@@ -103,7 +104,11 @@ func RemovePace(runDir, dir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(link)) // which, unlike Remove, lets them be gone already
+	stamps, err := sharedPath(runDir, readstamps.File)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(link), os.RemoveAll(stamps)) // which, unlike Remove, lets them be gone already
 }
 
 // mapPace maps a pace for the life of the process.

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"example.com/keyspace.git/internal/wire/readstamps"
 )
 
 // Link is what the replicas of a machine tell each other about its network link. Times are Unix nanoseconds.
@@ -23,6 +25,15 @@ func OpenLink(runDir string) (*Link, error) {
 		return nil, err
 	}
 	return mapShared[Link](path)
+}
+
+// OpenReadStamps maps the table of the routers with one runDir.
+func OpenReadStamps(runDir string) (*readstamps.Table, error) {
+	path, err := sharedPath(runDir, readstamps.File)
+	if err != nil {
+		return nil, err
+	}
+	return mapShared[readstamps.Table](path)
 }
 
 // sharedPath names a file for mapShared. Where it can be, the file is in memory and only named after runDir:

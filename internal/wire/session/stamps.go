@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -53,6 +54,22 @@ func (w *Writer) stampFor(p *progress, asked time.Time) (shardapi.Stamp, bool) {
 		return max(stamp, p.reservation.stamp), ok && w.covers(asked, p.reservation.mark)
 	}
 	return stamp, ok
+}
+
+// awaitProbeAfter has a write wait for a probe that leaves after a read's stamp was heard, since it would otherwise be overtaken.
+// A far client's does not. If its key is read again meanwhile, it has spent one more long round trip for nothing.
+func (w *Writer) awaitProbeAfter(read shardapi.ReadStamp, tie *presence.Tie) {
+	if read.Stamp == 0 || read.Term != w.term || tie.Line == nil || tie.Line.Seen().RoundTrip > leastPatience {
+		return
+	}
+	first := sort.Search(len(w.heard), func(i int) bool { return w.heard[i].stamp >= read.Stamp })
+	if first == len(w.heard) {
+		return
+	}
+	heardAt := w.options.Epoch.Add(w.heard[first].heardAt)
+	if heardAt.After(tie.ProbeAfter) {
+		tie.ProbeAfter = heardAt
+	}
 }
 
 // A leftReservation is what an attempt left with a leader, when a read of its key had overtaken it.

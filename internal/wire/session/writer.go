@@ -162,19 +162,21 @@ func (w *Writer) CountShedGet(t admission.Ticket, now time.Duration) { w.queue.C
 
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
-	w.SubmitAll([]Submission{{write, packed}}, now)
+	w.SubmitAll([]Submission{{Write: write, Packed: packed}}, now)
 }
 
 // A Submission is what Submit takes.
 type Submission struct {
 	Write  *Write
 	Packed *Packed
+	// Read, unless it is zero, is the stamp of a recent read of the write's key. It counts only if HearStamp has had it.
+	Read shardapi.ReadStamp
 }
 
 // SubmitAll starts writes that have arrived together, and that leave together as far as the credit allows.
 func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 	for _, s := range batch {
-		w.begin(s.Write, s.Packed, now)
+		w.begin(s, now)
 	}
 	parts := flushParts
 	if w.options.Stripes > 0 {
@@ -185,8 +187,10 @@ func (w *Writer) SubmitAll(batch []Submission, now time.Duration) {
 	}
 }
 
-func (w *Writer) begin(write *Write, packed *Packed, now time.Duration) {
-	p := progress{tie: write.Caller.Tie(), packed: packed, place: w.queue.Enter(write.Ticket)}
+func (w *Writer) begin(s Submission, now time.Duration) {
+	write := s.Write
+	p := progress{tie: write.Caller.Tie(), packed: s.Packed, place: w.queue.Enter(write.Ticket)}
+	w.awaitProbeAfter(s.Read, &p.tie)
 	wait := MaxWait
 	if !write.Began.IsZero() {
 		wait += min(write.Began.Sub(w.options.Epoch)-now, 0)

@@ -14,8 +14,8 @@ import (
 // The leader of the group that has the key notes a Stamp for it when the read arrives, and answers once all the clients' writes
 // that it had taken have run. It takes a later write of that key only under that stamp or a later one. A write that names
 // no single keys, such as a range delete or a Revoke, needs the stamp of the latest read of any key.
-// A router learns of stamps from the answers to such reads and from beacons. Each write carries the latest that the router
-// had heard of when the probe left which its client has last answered.
+// A router learns of stamps from the answers to such reads, from beacons, and from the other routers of its machine.
+// Each write carries the latest that the router had heard of when the probe left which its client has last answered.
 //
 // By that rule alone, reads of a key could starve its writers. So a write that is overtaken leaves a reservation on its keys:
 // reads of those keys wait until it has come again, or for as long as its router has asked. No other read waits.

@@ -17,6 +17,7 @@ import (
 	"example.com/keyspace.git/internal/wire/held"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/readstamps"
 	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -51,6 +52,8 @@ type Options struct {
 	Reports bool
 	// OwnBytes bounds the values that the Client keeps of its writes and gets, so that replicas need not send them. With 0 it keeps none.
 	OwnBytes int64
+	// Stamps, unless it is nil, is shared with the other routers of the machine.
+	Stamps *readstamps.Table
 	// Epoch, for a stripe, asks its ordering group in which epoch it serves.
 	Epoch func(context.Context) (epoch uint64, known bool)
 }
@@ -81,6 +84,7 @@ type Client struct {
 	rest    rest
 	feeder  feeder
 	holding holding
+	stamps  sharedStamps
 
 	dictionaries dictionaries
 	inbox        inbox
@@ -111,6 +115,9 @@ func New(o Options) *Client {
 	}
 	if o.OwnBytes > 0 {
 		c.holding.own = held.NewOwn(o.OwnBytes / int64(max(stripes, 1)))
+	}
+	if o.Stamps != nil {
+		c.stamps.group = o.Stamps.Group(o.Cluster.ID, o.Shard.Name)
 	}
 	c.writer = session.NewWriter(session.Options{
 		NewID: rand.Uint64, Epoch: c.started, Stripes: stripes, OwnPace: ownPace(o.Shard.Class, stripes), Heard: c.heard,

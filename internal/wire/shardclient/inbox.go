@@ -51,15 +51,16 @@ func (c *Client) emptyInbox() {
 	}
 }
 
-func (c *Client) emptyInboxLocked(now time.Duration) {
+func (c *Client) emptyInboxLocked(time.Duration) {
 	in := &c.inbox
 	in.mu.Lock()
-	taken := in.waiting
+	taken, now := in.waiting, c.now() // which must be later than each of them was posted
 	if in.waiting, in.spare = in.spare[:0], taken; in.line != nil && c.options.Docket == nil {
 		c.writingUntil.Store(int64(now + writingFor))
 	}
 	in.mu.Unlock()
 	c.useLocked(now)
+	c.hearSharedStampsLocked(taken, now)
 	c.writer.SubmitAll(taken, now)
 	clear(taken)
 	c.noteCallLocked(now)

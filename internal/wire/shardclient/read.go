@@ -207,6 +207,7 @@ func (c *Client) await(ctx context.Context, asked question, routes *routes, q Re
 			urged.forget(q)
 		case reply := <-asked.answer:
 			if q.Op == shardapi.OpGets {
+				c.stamps.noteGets(q)
 				return c.holdGot(q, reply)
 			}
 			return reply

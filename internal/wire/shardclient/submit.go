@@ -18,7 +18,7 @@ func (c *Client) Submit(w *session.Write) {
 	} else {
 		packed := c.pack(w)
 		c.holdWritten(w, packed)
-		c.post(session.Submission{Write: w, Packed: packed})
+		c.post(session.Submission{Write: w, Packed: packed, Read: c.stamps.find(w, &c.routes.Load().news)})
 	}
 }
 
@@ -45,12 +45,16 @@ func (c *Client) heard(line presence.Line, open bool) {
 // hearReadStamp takes a stamp from a read connection. Writes may carry it only if their own leads to the same reign.
 func (c *Client) hearReadStamp(from *replica, payload []byte) error {
 	s, err := shardapi.ParseReadStamp(payload)
+	if err != nil {
+		return err
+	}
+	c.stamps.latest.Store(&s)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil && from.contact.beacon.History == s.History {
+	if from.contact.beacon.History == s.History {
 		c.writer.HearStamp(from.contact.conn, s.Term, s.Stamp, c.now())
 	}
-	return err
+	return nil
 }
 
 func (c *Client) tickSoonLocked() {
