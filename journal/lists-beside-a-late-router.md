@@ -67,3 +67,19 @@ The last rule was run only on four cores of a busy machine, with the same loss. 
 - A router that has acknowledged a permit and then loses its release is found late only at the next permit, up to 20 ms on.
 - A router looks at its clients' patience every 5 ms, so a pause costs up to 7 ms and not 2.
 - Just after a floor, a list asks each stripe linearizably, and those questions wait for a late router as before.
+
+## The tail on stripes, traced
+
+We logged each phase of a list that took over 25 ms, beside two routers that lost a fifth of their packets. The machine was busy and the cluster had four cores, so only the longest times mean much.
+
+| Cause | Now |
+|---|---|
+| The sick routers [moved the leaders](bugs/one-routers-losses-moved-the-leader.md) 35 times in 20 s | 3 or 4 times |
+| Each list waited for the holders while it barred. The leader kept that read after the router had called it off, and raised a floor for it | A list begins to wait only once its bar has taken 100 ms |
+
+| 100 gets of the prefix and swaps a second, one run each: p99 / longest, ms | Waiting at once | After 100 ms |
+|---|--:|--:|
+| With the moves | 274 / 542 | 69 / 106 |
+| Without | 198 / 449 | 103 / 130 |
+
+The price is 100 ms more for a list when a stripe is down and a router is late at the same time. What remains is by design: a router whose write has been overtaken ten times is waited for, 50 ms or more, for the next second.

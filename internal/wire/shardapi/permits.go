@@ -33,7 +33,7 @@ import (
 //  2. It then sends the ordering group's leader one, which does the same if it issued the permit.
 //
 // A bar skips no entry, and the punctual holders have later permits already, so only the late ones send anything again.
-// It lasts for one reign, since a router probes its clients anew for the next leader. The router waits for the holders meanwhile, in case a stripe is slower.
+// It lasts for one reign, since a router probes its clients anew for the next leader. If a stripe is slow, the router also waits for the holders.
 
 // OpBar is a FrameKeyRead with a Permit. A stripe replies as to OpRevision, and the ordering group as to OpFrontier.
 const OpBar Op = 107
