@@ -54,5 +54,5 @@ In the largest cluster, stripes of Events healed in 20 s and one of pods in 214 
 
 ## What is left
 
-- A replica that crashes replays its own log, however long that is. `TestABulkReplicaShortensALongReplayUnasked` marks it.
+- A replica that crashes replays its own log. That was later [bounded](bounding-a-floods-replay.md).
 - A transfer that breaks, or whose sender loses the lead, begins again. A new leader has another file, so only a broken connection could be resumed. No run here had one.

@@ -1,13 +1,21 @@
 package replica_test
 
 import (
-	"errors"
+	"context"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
-	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 func TestALongReplayIsShortenedBeforeItIsNeeded(t *testing.T) {
@@ -44,23 +52,53 @@ func TestALongReplayIsShortenedBeforeItIsNeeded(t *testing.T) {
 	}
 }
 
-func TestABulkReplicaShortensALongReplayUnasked(t *testing.T) {
-	s := startShardOfClass(t, 8<<20, topology.Bulk)
-	follower := s.replicas()[s.leader().RaftID%3]
-	s.disk(follower).free.Store(1 << 40)
-	founded := s.statusOf(follower).SnapshotBytes
-	hasSaved := func() bool { return s.statusOf(follower).SnapshotBytes > founded }
-	s.mustPut("key", "value")
-	s.await("the write", func() bool { return s.statusOf(follower).Keys == 1 })
-	s.admin(follower, http.MethodPost, "/lengthen-replay")
-	time.Sleep(3 * time.Second) // it looks every second whether a snapshot is due
-	var whole error
-	if !hasSaved() {
-		whole = errors.New("it has only its first snapshot, though its log took two minutes to run")
+// floodWithNewKeys writes until ctx ends, and returns how many keys were acknowledged.
+func (s *testShard) floodWithNewKeys(ctx context.Context, client *shardclient.Client) (acknowledged int64) {
+	const keysEach = 10
+	for ctx.Err() == nil {
+		var txn etcdserverpb.TxnRequest
+		for range keysEach {
+			put := &etcdserverpb.PutRequest{Key: fmt.Appendf(nil, "%x", rand.Uint64())}
+			txn.Success = append(txn.Success, &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: put}})
+		}
+		body, _ := proto.Marshal(&txn)
+		reply := client.Do(ctx, shardapi.OpTxn, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
+		if reply.Code == shardapi.OK {
+			acknowledged += keysEach
+		}
 	}
-	s.await("a snapshot on request", func() bool {
-		s.admin(follower, http.MethodPost, "/shorten-replay")
-		return hasSaved()
-	})
-	knownbug.Shows(t, "a bulk replica that crashes late in a flood replays its whole log", whole)
+	return acknowledged
+}
+
+func TestABulkReplicaShortensALongReplayUnasked(t *testing.T) {
+	s := startShardOfClass(t, 8<<30, topology.Bulk)
+	for _, r := range s.replicas() {
+		s.disk(r).free.Store(1 << 40)
+	}
+	founded := s.statusOf(s.leader()).SnapshotBytes
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var acknowledged atomic.Int64
+	var flood sync.WaitGroup
+	for client, i := s.client, 0; i < 2; i++ {
+		flood.Go(func() { acknowledged.Add(s.floodWithNewKeys(ctx, client)) })
+	}
+	for _, r := range s.replicas() {
+		s.await("the flood", func() bool { return s.statusOf(r).Keys > 0 })
+		s.admin(r, http.MethodPost, "/lengthen-replay")
+	}
+	for _, r := range s.replicas() {
+		s.await(r.ID+"'s snapshot", func() bool { return s.statusOf(r).SnapshotBytes > founded })
+	}
+	s.cutPower()
+	stop()
+	flood.Wait()
+	for _, r := range s.replicas() {
+		s.start(r)
+	}
+	s.awaitReady(s.replicas()...)
+	s.mustPut("after", "the cut")
+	if keys := s.statusOf(s.leader()).Keys; keys < acknowledged.Load() {
+		t.Errorf("the shard has %d keys, and %d were acknowledged", keys, acknowledged.Load())
+	}
 }

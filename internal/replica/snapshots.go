@@ -119,7 +119,7 @@ func (s *saver) loop(wanted func() bool) {
 		sizes := s.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, s.diskPace.Saturated(), s.now())
 		worthSaving := func() bool {
-			return s.snapshotDue() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))
+			return s.snapshotDue() || s.replayIsLong() || growth.calm() && slowToReplay(sizes, s.stagger(s.self.Shard.Class.Policy().ReplayBytes))
 		}
 		save, due := s.shrink, s.hasGap() && s.shrinkDue()
 		if s.readable.Load() {
@@ -220,8 +220,10 @@ func (s *saver) saveSnapshot() error {
 	return s.save((*state.Store).Snapshot, s.log.SaveSnapshot)
 }
 
-// isAwaited reports whether somebody waits for the next snapshot, which therefore must not wait for a compaction.
-func (s *saver) isAwaited() bool { return s.replay.wantsSnapshot() || s.owedToPeer() }
+// isAwaited reports whether somebody waits for the next snapshot, or would after a crash. It then must not wait for a compaction.
+func (s *saver) isAwaited() bool {
+	return s.replay.wantsSnapshot() || s.owedToPeer() || s.replayIsLong()
+}
 
 func leanPromises(s state.Stats) bool {
 	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
@@ -250,6 +252,7 @@ func (s *saver) save(take func(*state.Store) *state.Snapshot, write snapshotWrit
 	})
 	if err == nil {
 		s.replay.covered.Store(applying)
+		s.replay.saving.Store(int64(took))
 		size := s.log.Sizes().Snapshot
 		s.bookkeepingBytes.Store(max(0, size-snapshot.stats.LiveBytes-snapshot.stats.HistoryBytes))
 		s.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", size, "took", took.Round(time.Millisecond), "then_waited", (s.now() - began - took).Round(time.Millisecond))
