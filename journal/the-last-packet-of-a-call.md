@@ -16,3 +16,23 @@ TCP sends such a packet again only after 200 ms, since it allows for a delayed a
 
 A connection that was written twice in the last 10 ms gets none, so a flood pays nothing, and no connection sends more than 200 a second. The frame is the idle ping that every version skips.
 Losses are counted once a second, so the first second of a lossy spell is as before.
+
+## Measured
+
+300 gets and swaps a second over 32 routers that lose 0.5% of their packets, for 15 s, with files in memory. Times are the median and p99 in ms.
+
+| | Keyspace | etcd 3.7.4 |
+|---|---|---|
+| Before, one run on four busy cores | 3.1 / 56 | 2.8 / 5.7 |
+| With the ping alone, five runs there | 2.7 to 3.2 / 6.0 to 8.9 | 2.5 to 2.8 / 5.2 to 57 |
+| And [shared stamps](a-get-and-its-swap-at-two-routers.md), on six quiet cores each, side by side | 2.7 / 5.6, 3.1 / 7.2, 2.7 / 5.6 | 2.9 / 58, 3.3 / 8.7, 3.0 / 5.0 |
+
+In those last runs, ten other cores played a healthy apiserver beside a sick one, at 200 calls a second for each shard. Its p99s were these:
+
+| The other apiserver | Leases, on a plain shard | Pods, on four stripes |
+|---|---|---|
+| Loses a fifth of its packets | 6.6, 7.3, 6.7 | 8.4, 9.9, 9.2 |
+| Pauses for 0.1 s in every 0.2 | 6.9, 8.4, 6.9 | **10.8, 12.8, 10.3** |
+| Has a full link (eight cores, before shared stamps) | 6.9, 7.4, 7.5 | 7.6, 9.2, 9.5 |
+
+The aim is 10 ms. After each pause the other sends twenty calls at once, and we suppose that the healthy calls then gather with those at the stripe and at the ordering group. That was not traced.
