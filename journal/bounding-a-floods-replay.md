@@ -63,6 +63,7 @@ To move all that could go to other threads would gain under a half. Several time
 and a full budget's 7 GB take 28 s from a disk of 250 MB/s. So they would have to replace the log, and be sent to peers, verified and backed up. They must also hold history back, to see the deletions. Not built.
 
 **The rule.** A bulk replica saves a whole snapshot once its applier has run for 3 s since the last, or for as long as that save took. So saving at most doubles the applier's CPU.
+A snapshot without history that has been written already still waits for its compaction, and the replay grows meanwhile.
 It does not while its disk is short of room, or at its limit: on a disk of 40 MB/s, snapshots [take the lease p99 to 58 ms](tests-that-fail-now-and-then.md#the-lease-promise-on-a-disk-that-is-short-of-room).
 
 One replica, killed after 3.4 million Events, served again in 3.9 s, of which 1.3 loaded a snapshot of 2.7 million. That is one run on those cores, with files in memory. Its four saves took 2.4, 2.4, 3.8 and 6.3 s.

@@ -210,7 +210,7 @@ func worthShrinking(snapshotBytes int64) int64 {
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (s *saver) saveSnapshot() error {
-	if leanPromises(s.store.Load().Stats()) && !s.isAwaited() {
+	if leanPromises(s.store.Load().Stats()) && !s.isAwaited() && !s.replayIsLong() {
 		err := s.save((*state.Store).LeanSnapshot, s.log.SaveSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
@@ -220,10 +220,8 @@ func (s *saver) saveSnapshot() error {
 	return s.save((*state.Store).Snapshot, s.log.SaveSnapshot)
 }
 
-// isAwaited reports whether somebody waits for the next snapshot, or would after a crash. It then must not wait for a compaction.
-func (s *saver) isAwaited() bool {
-	return s.replay.wantsSnapshot() || s.owedToPeer() || s.replayIsLong()
-}
+// isAwaited reports whether somebody waits for the next snapshot, which therefore must not wait for a compaction.
+func (s *saver) isAwaited() bool { return s.replay.wantsSnapshot() || s.owedToPeer() }
 
 func leanPromises(s state.Stats) bool {
 	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
