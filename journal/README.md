@@ -63,6 +63,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [pods-through-the-gateway](pods-through-the-gateway.md): The Service's endpoint is stored once, and no gateway keeps it.
 - [an-apiserver-for-the-control-plane](an-apiserver-for-the-control-plane.md): Reserved apiservers and slots, and what direct writes must know of them.
 - [resumed-watches](resumed-watches.md): The gateway continues a watch at another apiserver, unseen by its caller.
+- [reconnecting-nodes](reconnecting-nodes.md): A node's return costs 50 handshakes, and still no right is remembered.
+- [arriving-nodes](arriving-nodes.md): The gate for arrivals starved new nodes, so it has ranks.
 - [reads-beside-an-apiserver](reads-beside-an-apiserver.md): How served and resumed reads are compared with an apiserver's.
 - [routers-beside-the-gateways](routers-beside-the-gateways.md): A gateway prefers the routers on its own machine.
 - [renewals-first-on-the-link](renewals-first-on-the-link.md): Events, lists and fan-out share one window, and answers are held, not refused.
