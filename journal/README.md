@@ -196,6 +196,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [small-reads-beside-wide-ones](small-reads-beside-wide-ones.md): A lookup waited behind wide lists in two places.
 - [swaps-on-a-full-link](swaps-on-a-full-link.md): A full link was taken for a slow disk, and the credit grew.
 - [the-last-packet-of-a-call](the-last-packet-of-a-call.md): While packets are being lost, a ping follows a lone write.
+- [a-get-and-its-swap-at-two-routers](a-get-and-its-swap-at-two-routers.md): Nearly every stock swap crossed the network twice, so a machine's routers share their gets' stamps.
+- [the-floods-remaining-bottlenecks](the-floods-remaining-bottlenecks.md): The rollout, plain and encrypted, is divided by stage and by link.
 - [a-renewal-across-machines](a-renewal-across-machines.md): A renewal's time is divided by stage, and most of it is the network.
 
 ## Scale
