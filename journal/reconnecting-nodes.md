@@ -57,7 +57,39 @@ In the first three runs the nodes shared the gateway's core. They dialled little
 
 ## Faults with 1,000 nodes
 
-Not yet timed in three runs. With 200 nodes and 10,000 watches on busy cores, a killed apiserver and then a freeze broke none, and no node listed again. A restarted gateway had 196 of 400 connections after 32 s, with one relist. Each is one run.
+Three drills ran side by side on one machine of 32 AMD EPYC cores, with ten cores each and two in common. The host withheld about two cores in all. Each had 50,000 watches. No answer was wrong, and no renewal failed in a reconnection.
+
+```sh
+taskset -c 4-9,30,31 keyspace-gateway drill --apiservers 2 --gateways 2 --gateway-cpus 0-1 --apiserver-cpus 2-9 --direct events,leases \
+  --nodes 1000 --pods 1 --mounts 20 --readiness-changes 2 --quiet-events 5 --recovery 40s \
+  --case killed-apiserver:10s,frozen-apiservers:25s,restarted-gateway:75s,reconnected-nodes:20s,reconnected-nodes:20s,reconnected-nodes:20s
+```
+
+| | An apiserver killed | All frozen for 20 s | A gateway restarted |
+|---|---|---|---|
+| Watches broken | **0; 0; 0** | **0; 0; 0** | About 50,000, of which the slowest was back in 1.6 s |
+| Relists by nodes | 0; 0; 0 | 0; 3; 0 | 35; 27; 30 |
+| Lists at the apiservers, by anybody | 135; 136; 138 | 194; 191; 212 | 609; 601; 604, in 80 s |
+| Watches at the apiservers | 1,118 to 1,123 | 1,118 to 1,119 | 1,118 to 1,119 |
+| The restarted gateway's connections, of 2,000, a minute later | | | 991; 991; 996 |
+
+Before the reconnections both apiservers were confined to two cores, which is a core for 500 nodes, as at full size. They kept their threads for eight. The three variants were switched at run time, always in this order.
+
+| All 1,000 nodes reconnect | As it is | No handshake is dropped | As it is, with mounts unasked (unsafe) |
+|---|---|---|---|
+| Watches open again: median, s | 15; 17; 19 | 14; 14; 13 | 3.0; 3.2; 3.2 |
+| The last, s. The aim is 20 | **32; 35; 36** | 30; 32; 32 | 13; 13; 13 |
+| Lease p99, s | **7.1; 7.7; 5.1** | 13; 13; 15 | 8.0; 7.5; 7.2 |
+| Relists | 62; 42; 63 | 169; 290; 377 | 129; 183; 91 |
+| The gateways' cores in the case's 20 s, of 2 | 1.3; 1.4; 1.1 | 2.1; 1.9; 2.3 | 1.3; 1.3; 1.3 |
+| The apiservers' | 1.6; 1.7; 1.6 | 2.2; 2.0; 2.4 | 1.2; 1.3; 1.2 |
+
+**The aim is missed.** Dropping handshakes halves the renewals' wait and saves a third of the gateways' CPU, and the last watch comes 2 to 4 s later for it. After that the apiservers are the limit: their two cores were full for the 16 s of the case that followed the break.
+If they stayed so, a node cost them over 60 ms, where we had counted 25. We have no profile of that. So 20 s needs a core for about 280 nodes.
+
+**We were too quick to reject not asking.** It is the only thing that we tried which meets the aim. Of its safe forms, the best is probably to answer at once for what the node's own pods mount, send no object before an apiserver has accepted the watch, and ask at leisure.
+
+An earlier try at these runs gave no figures, since our own timeouts ended every drill.
 
 ## What stands in the way
 
