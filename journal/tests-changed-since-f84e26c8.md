@@ -114,3 +114,6 @@ By a reader who wrote neither these tests nor the code under them.
 | `TestOnlyAWriteThatWasNotAppliedIsTriedAgainOrForwarded` | Status codes, and the object only in an answer | Outdated, and stricter. The outcomes and the counts of swaps are unchanged |
 | The simulation's `openGaps` | It first waits for earlier gaps to be filled | As strict. The wait is bounded and fails the test, and sets the scene |
 | The simulation's losses of a zone | `leapBytes` is the product's 8 MiB, where it was 0 | An easier scene under the same limits. Justified, since those limits are promises about the product's settings. These scenes no longer time a leap over a small gap |
+
+`TestASwapIsNotOvertakenByItsOwnGet` was read by somebody who had not changed it. Its first case is as it was, it has a new one for a get at the machine's other router, and its control now uses a failed swap. It is as strict.
+Nobody but their authors has read the changes to `TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader`, `TestABulkReplicaShortensALongReplayUnasked` and the fakes of `stripedscan_test.go`.

@@ -299,3 +299,39 @@ This is the store's own drill, `largest-cluster`, on d5cdae5e: 2.4 million pods,
 
 1. Six of twelve gateways had full links. With twenty, does the lease promise hold at 150,000 Events a second?
 2. Has the store become slower at 120,000 nodes? f84e26c8 and the present build each play a minute of that load in turn, on the same 52 machines.
+
+The second was not played: the time went on [a failed test](bugs/a-contended-swap-on-a-slow-network.md).
+
+## Sixth run: fc4a5772, with twenty gateways
+
+**The gateways stored 140,000 Events a second, and 17 of the 20 kept the lease promise. The nodes still saw a p99 of 160 to 310 ms, and no undo finished in 150 s.**
+No node was marked, no renewal failed, no answer was wrong, and every stored Event was delivered. Five parts were still checking when the machines were given back, so the nodes' figures are of 50,000.
+
+| Phase | The limit | Half the parts | Last | Why the last were last |
+|---|--:|--:|--:|---|
+| Register | 27 s | 52 s | Over 260 s | Thousands of other nodes' mounts waited at the gate for arrivals. No list waited, and no part ended |
+| Start 60,000 pods, from the first registration | 65 s | About 230 s | 428 s | Those parts |
+| Undo 6,000 pods | 3 s: 53 ms of an apiserver for each, on 120 cores | Over 150 s | | **Not traced.** Its new pods began to start about 100 s late |
+
+| Before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the node | 7 ms | 36 ms | 162 to 311 ms in each 10 s |
+| At the gateway | 5 ms | 28 ms, the mean | Under 100 ms at 17 gateways. The hosts of the other three withheld 27 to 42% |
+| An Event | 11 ms | 85 ms | 0.4 to 1.2 s |
+| A healthy pod's status | 30 ms | 500 ms | 0.9 to 5.5 s |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 63 | 18 | 0 | 12 | 7 | **Cores.** They had the most starved hosts, to spare the nodes |
+| Gateways, with routers | 19 | 25 | 0 | 15 | 40 | The store. Their links were called full 19% of the time |
+| Stores | 17 | 25 | 6 | 17 | 34 | A renewal took 28 ms at the routers, and an Event 69 |
+| Nodes | 28 | 22 | 0 | 14 | 36 | Answers |
+
+- 7,000 Events a second suit a gateway on these links. With that, nearly all of a typical renewal lies between the router and the store.
+- **The final check found 13,984 watches closed or out of date, and 303 pods with an old status.** The undo was still under way, and one apiserver's watch of Leases was 154 s late. The drill does not say which watches were closed and which were behind, so a stale served watch is not ruled out. The fifth run, whose undo ended, had none.
+
+**What stands in the way,** in order:
+
+1. The apiservers' CPU, for the statuses, registration and probably the undo.
+2. Hosts that withhold a third of a machine. No run here has had none, so the promise cannot be shown on these machines until nodes leave a gateway whose link is full.
+3. The 28 ms of a renewal at the routers, where two round trips and a sync take 5.
