@@ -9,8 +9,8 @@
 | Build | Runs | Failed |
 |---|--:|---|
 | b198b54d | 41 | 1, with `too many requests` |
-| 47aa449c | 9 | 0 |
-| fc4a5772, with the run in the whole suite | 57 | 2, timed out |
+| 47aa449c | 6 | 0 |
+| fc4a5772, with the run in the whole suite | 54 | 2, timed out |
 
 Those counts cannot tell the builds apart, and their slowest puts are spread alike, from 3 to 7 s. Another 36 runs never began, since my script had removed their directories.
 
