@@ -296,6 +296,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [timing-a73b2fc1](timing-a73b2fc1.md): The fixes after 22ef8551 were timed together, on a host too busy to tell.
 - [timing-c73c3d8c](timing-c73c3d8c.md): They were timed again with the later fixes, and cost a few percent of CPU.
 - [timing-a2c29a8e](timing-a2c29a8e.md): These are all the timed runs of an earlier commit, the disturbed ones too.
-- [timing-29497ab6](timing-29497ab6.md): These are all the runs behind the manual's figures.
+- [timing-29497ab6](timing-29497ab6.md): These are all the runs behind most of the manual's figures.
 - [timing-221207f6](timing-221207f6.md): It was timed in turn with f84e26c8 and the first version, and under faults with 1,000 nodes.
+- [timing-fc4a5772](timing-fc4a5772.md): It costs more CPU than f84e26c8. The storms were timed again, and a rollout of 3,000 nodes missed its aims.
 - [earlier-figures](earlier-figures.md): These figures left the manual.
