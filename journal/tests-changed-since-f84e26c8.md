@@ -116,4 +116,4 @@ By a reader who wrote neither these tests nor the code under them.
 | The simulation's losses of a zone | `leapBytes` is the product's 8 MiB, where it was 0 | An easier scene under the same limits. Justified, since those limits are promises about the product's settings. These scenes no longer time a leap over a small gap |
 
 `TestASwapIsNotOvertakenByItsOwnGet` was read by somebody who had not changed it. Its first case is as it was, it has a new one for a get at the machine's other router, and its control now uses a failed swap. It is as strict.
-Nobody but their authors has read the changes to `TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader`, `TestABulkReplicaShortensALongReplayUnasked` and the fakes of `stripedscan_test.go`.
+So were three more. `TestABulkReplicaShortensALongReplayUnasked` was an expected failure, and now demands the snapshots under load and checks the keys after a power cut. The fakes of `stripedscan_test.go` now compare whole values, over twice the seeds. `TestLargeRepliesToACrowdRunOnlyALittleAheadOfTheReader` has a tighter bound for its 64 replies.
