@@ -63,9 +63,11 @@ groups:
           summary: "The gateway {{ $labels.instance }} may not {{ $labels.write }} itself, so it forwards them"
           runbook: docs/gateway.md#monitoring
 
+      # A role may leave a resource out, such as Secrets. One that allows none is a mistake.
       - alert: KeyspaceGatewayNotServing
         expr: |
           keyspace_gateway_feeds{state="broken"} > 0
+          or (keyspace_gateway_feeds{state="forbidden"} > 0 unless ignoring (state) keyspace_gateway_feeds{state="open"} > 0)
         for: 5m
         labels: {severity: ticket}
         annotations:

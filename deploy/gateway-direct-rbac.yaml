@@ -31,6 +31,8 @@ metadata: {name: keyspace-gateway-probes, namespace: kube-public}
 rules:
   - {apiGroups: ["", events.k8s.io], resources: [events], verbs: [create, patch, delete]}
   - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [list, create, update, delete]}
+  # To find an apiserver whose cache of pods is behind. No pod has this name.
+  - {apiGroups: [""], resources: [pods], resourceNames: [keyspace-gateway-probe], verbs: [list]}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision: the problem, the options with their numbers, and what failed. A file is true of the day on which it was written,
-and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file for each bug.
+and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file for each bug, and [trials/](trials) the code that was not kept.
 
 These bugs' files also hold a key decision, or a proof that no fix keeps every promise:
 
@@ -71,6 +71,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [packets-to-nodes](packets-to-nodes.md): The packets and bytes of an Event, a renewal and a status are counted, and shared watches are gzipped.
 - [upgrades-of-kubernetes](upgrades-of-kubernetes.md): Which releases pass, the probe as a node, and the newest libraries in CI.
 - [haproxy-before-the-gateways](haproxy-before-the-gateways.md): When the load balancer drains, and when it resets.
+- [sharing-work-among-gateways](sharing-work-among-gateways.md): Nodes leave a gateway whose link or cores stay full. The first form was too eager at full size.
+- [an-apiserver-that-lags](an-apiserver-that-lags.md): Gateways leave a ready apiserver whose cache is behind.
+- [statuses-wait-for-the-caches](statuses-wait-for-the-caches.md): No undo ended at full size, since statuses outran the apiservers' caches.
+- [cheaper-events](cheaper-events.md): A direct Event and a round of fan-out cost the gateway less.
 
 ## etcd's API
 
@@ -100,6 +104,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [values-that-a-router-holds](values-that-a-router-holds.md): Feeds and gets leave out what the router has, and a replica works on a change once.
 - [a-watcher-that-begins-behind](a-watcher-that-begins-behind.md): History waits for a watcher that is catching up, or else the feed leaves its range out.
 - [catching-up-after-a-long-list](catching-up-after-a-long-list.md): Catch-up reads ahead with held values and edits, and a list's next page is read early.
+- [a-watch-that-cannot-catch-up](a-watch-that-cannot-catch-up.md): Late pod watches were bound by round trips and one TLS connection, and not by the merge.
 - [the-first-second-of-a-job](the-first-second-of-a-job.md): Values from before the dictionary, and reads that were thrown away, filled the links as a job began.
 - [what-delivery-costs](what-delivery-costs.md): Sending to watchers is at twice its floor, most of which is the cipher.
 - [room-for-narrow-watchers](room-for-narrow-watchers.md): Narrow watchers keep room on a full link.
@@ -160,9 +165,10 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
 - [history-on-a-small-disk](history-on-a-small-disk.md): A tight disk keeps the history that it can afford, and says why it cuts the rest.
 - [history-that-is-not-saved](history-that-is-not-saved.md): What a shard compacts for its disk stays in memory, so long lists and late watchers go on.
+- [a-floods-history-stays-in-memory](a-floods-history-stays-in-memory.md): A flood's snapshots leave most history out, and a replay is reckoned by CPU time.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
-- [bounding-a-floods-replay](bounding-a-floods-replay.md): Whole snapshots can bound a flood's replay at 30 s, and not at 5.
+- [bounding-a-floods-replay](bounding-a-floods-replay.md): Whole snapshots bound a flood's replay at 5 s of work, up to a few million keys in a group.
 
 ## Speed
 
@@ -197,6 +203,9 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [swaps-on-a-full-link](swaps-on-a-full-link.md): A full link was taken for a slow disk, and the credit grew.
 - [the-last-packet-of-a-call](the-last-packet-of-a-call.md): While packets are being lost, a ping follows a lone write.
 - [a-get-and-its-swap-at-two-routers](a-get-and-its-swap-at-two-routers.md): Nearly every stock swap crossed the network twice, so a machine's routers share their gets' stamps.
+- [five-waits-timed](five-waits-timed.md): Five loads in which one client could delay another were timed on a quiet machine.
+- [lists-across-round-trips](lists-across-round-trips.md): A page of 10,000 pods takes four round trips to its stripes, and not eleven.
+- [huge-pages-for-the-heap](huge-pages-for-the-heap.md): Busy processes move their heaps onto huge pages, for 1 to 3% of a flood's CPU.
 - [the-floods-remaining-bottlenecks](the-floods-remaining-bottlenecks.md): The rollout, plain and encrypted, is divided by stage and by link.
 - [a-renewal-across-machines](a-renewal-across-machines.md): A renewal's time is divided by stage, and most of it is the network.
 
@@ -286,6 +295,9 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [the-record-after-f84e26c8](the-record-after-f84e26c8.md): Each fix was tried independently, and calls were recorded under faults.
 - [an-independent-try-at-the-gateway-and-lists](an-independent-try-at-the-gateway-and-lists.md): Calls were recorded under faults, and set-ups were made from the manual alone.
 - [cores-for-each-test](cores-for-each-test.md): Each test that runs a cluster holds the cores that it needs.
+- [the-outages-checked](the-outages-checked.md): Six kinds of outage were played on one build, and each of the README's was traced to its faults.
+- [a-test-for-each-known-issue](a-test-for-each-known-issue.md): Most open bugs have a test that is expected to fail. This says which have none, and why.
+- [the-final-check-after-f84e26c8](the-final-check-after-f84e26c8.md): Every earlier find was run again, calls were recorded under faults, and each release's files were opened.
 
 ## Earlier measurements
 
@@ -299,4 +311,5 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [timing-29497ab6](timing-29497ab6.md): These are all the runs behind most of the manual's figures.
 - [timing-221207f6](timing-221207f6.md): It was timed in turn with f84e26c8 and the first version, and under faults with 1,000 nodes.
 - [timing-fc4a5772](timing-fc4a5772.md): It costs more CPU than f84e26c8. The storms were timed again, and a rollout of 3,000 nodes missed its aims.
+- [timing-bbf081b1](timing-bbf081b1.md): It carries as much as f84e26c8 for the same CPU, and answers sooner at the store. The first version and etcd took turns with them.
 - [earlier-figures](earlier-figures.md): These figures left the manual.

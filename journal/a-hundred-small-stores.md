@@ -117,3 +117,18 @@ The percentiles lack one client, whose reports I failed to fetch. In the last tw
 
 Both sizes gained, and the smaller gained more, so **99 stores now carry 50 to 59% of linear.** The limit has moved. Stripe leaders' machines had from 4 to 47% of their core idle, and the ordering leader's two cores only 10%.
 The hash gives every stripe the same share, so the leader whose host withholds most sets the rate. Next I would give the ordering leader four cores, and have a leader that is short of CPU give way to an idler follower.
+
+## After gets by key
+
+Since then gets go to a stripe's leader, stripes push their changes, and the ordering leader answers fewer questions. On one machine those changes pull both ways, so only the same 12 and 99 stores can say **whether they now reach 80% of linear.**
+
+They do not. These are three runs of 16 s each, of bbf081b1, with two event routers on each client. Two clients' reports were too large to fetch, which I saw only after I had released the machines. So the rates are those of the others, scaled up from 2 of 4 and from 18 of 20.
+
+| Stores | Offered/s | Stored/s | Write p99 | Lease p99 |
+|--:|--:|---|---|---|
+| 12 | 130,000 | 102,000, 127,000, 114,000 | 1.1 to 1.7 s | 70, 29, 33 ms |
+| 99 | 700,000 | 453,000, 577,000, 614,000 | 2.6 to 3.9 s | **173,** 65, **228 ms** |
+
+**That is 48 to 65% of linear,** against the median of the twelve, so nothing has changed that these runs can show. No answer was wrong, and every renewal that we counted was stored.
+The ordering leader now had a third of its two cores idle, where it had a tenth. The limit is the stripes' leaders, whose machines were full at both sizes. Of such a core, the replica had 0.37 to 0.44, and the host withheld a quarter.
+With 40 routers such a leader stores 14,000 to 19,000 Events a second, and with 8 it stores 26,000 to 32,000. The lease leader's two cores were 84% busy or withheld, which is why its promise broke.

@@ -3,7 +3,7 @@
 **Problem.** A bulk shard saved a snapshot only to free disk, or [when asked](a-snapshot-just-in-time.md). After a power cut it replayed a whole flood.
 The aim was a replay of at most 5 s beyond loading the snapshot, at no cost to leases.
 **That holds while a Raft group saves its state in about 3 s, which is a few million Events. Beyond that the replay takes about as long as a save.** [The last section](#the-second-try) has the rule that is in the product.
-The sections before it describe a first try with 30 s, which was taken out again since its cost to the lease gate had not been measured.
+[A later entry](a-floods-history-stays-in-memory.md) made these snapshots fewer and smaller. The sections before the last describe a first try with 30 s, which was taken out again since its cost to the lease gate had not been measured.
 
 ## What each step costs
 
@@ -85,4 +85,4 @@ The whole rollout on a quiet machine of 32 cores, with 20 s of flood and seed 1.
 | Cores withheld | 0.7, 0.7, 0.4 | 0.3, 1.2, 0 |
 
 So leases pay nothing that these runs can show. An Event costs about 4 µs more, and its median is probably some 30 ms longer. **A save took over 3 s within 20 s of this flood,** so an unstriped shard at the full rate soon passes the 5 s.
-No restart was timed at that size.
+[Restarts were timed later](the-outages-checked.md#the-replay), with up to 10 million keys.

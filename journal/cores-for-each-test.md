@@ -41,3 +41,8 @@ The put must now succeed, and at the median be passed by at most three rounds of
 
 The model of the gateway's clearance crashed once in CI, inside the runtime, as it selected on a timer that was already due. Go 1.26 gives all timers of a `synctest` bubble one context of the race detector, and two threads can run such timers at once.
 That is from reading the runtime and the one trace. The package's tests now keep to one thread.
+
+## The lanes' times
+
+In one run with cold caches, the builds and linters took 281 s. `test-long` then took 447 s beside 631 for `test-kubernetes`. `test-machines` took 790 s, `test-operate` 717, and `test-packages` with `test` 879.
+Running `test` after `test-long` would use that lane's spare 184 s, and could save up to 89. It was not tried, and no lane was changed.

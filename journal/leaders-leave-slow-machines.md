@@ -42,3 +42,18 @@ A follower on a slow machine still sends changes to the routers that chose it. W
 Having a slow helper refuse reads would move them, but where all machines are slow every router would then dial anew twice a second. It needs the slowness in each beacon.
 
 A group that counts as idle measures nothing, and so stays where it is. That includes a wide bulk stripe whose entries have under 64 writes.
+
+## Stripes piled up
+
+With [120,000 nodes](where-the-time-goes.md#has-the-store-become-slower-at-120000-nodes), three sets of three stores out of five ended with three or four stripes' leaders on one machine. Its tunnel was full, and those stripes took 2.5 times as long as the others.
+
+I had written that only load which would not follow counts. But I had forgotten that the leader's own load arrives where another stripe's already is. The measure leans the same way: a host delays each wake-up, so a machine with little to do has
+a larger part of its wanted time withheld. One set's idle machines showed 34% and its full one 24%, so each move invited the next.
+
+| Option | Verdict |
+|---|---|
+| Count each machine's leaders, and compare what one leader gets on each | Exact, but a replica knows only its own group, so it needs a new message or more shared memory. Not built |
+| Never move a stripe for its machine | One host withheld 69% of what its machine wanted, and the slowest stripe sets the rate |
+| **For a stripe, count half of what is withheld** | Built. It leaves from 60%, for a machine at 30% or less, where half a machine is about what it had |
+
+Ordering groups and shards without stripes keep the 30%, since their delay matters more than their load.

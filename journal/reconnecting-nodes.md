@@ -91,9 +91,66 @@ If they stayed so, a node cost them over 60 ms, where we had counted 25. We have
 
 An earlier try at these runs gave no figures, since our own timeouts ended every drill.
 
+## One handshake for each node
+
+A node's 50 dials reach the queue together, so taking the newest first made all 50 for one node before any for the next. Every other place now goes to a sweep that skips 48 at a time.
+In a test of that order alone, 200 nodes all have a connection within 600 of their 10,000 handshakes. While the sweep finds new nodes, few handshakes are spare and none is dropped, so nobody has to dial again.
+
+At full size each gateway's 18,000 places for connections filled with waiting handshakes, and it paged that it was nearly full. Those give way to new ones, so they no longer count.
+
+## Current before it is open
+
+A resumed mount that waits at the gate misses nothing until its object changes, and the gateway's feed shows when that is. So it then passes (`changedmounts.go`).
+We had [rejected that](arriving-nodes.md), since a caller with no right would learn of the change from the moment of its 403. The cure is to try the request early, and drop any answer but a 200. The refused caller keeps its place, and gets its 403 in its turn.
+An accepted one is asked twice, so the audit log has it twice. The gateway's feed must be open and reach back to the caller's version. Otherwise the mount just waits.
+
+Answering 200 at once would also make the watches count as open. It would give a node nothing more, and tell a refused caller something untrue, so we left it.
+
+## An apiserver's replay
+
+An apiserver looks through every change of a resource since a watch's version, also for a watch of one object that the gateway cancels at its head. Each node has two watches of its Node, and at full size Nodes change 200 times a second.
+When the feed can serve the watch and has 256 changes since its version, the gateway now asks from the feed's own version (`served/replay.go`). If the feed then cannot go on, it asks again as the caller did.
+
+With 6,000 changes of 60 small Nodes, the replay was 23% of the apiserver's profile before, and is gone from it. A watch cost 1.6 to 2.5 ms before and 1.3 to 2.5 after, in six rounds each on a busy machine, so those times show little.
+The replay of pods took about 2.5 µs a change at full size, fifty times what it took here. If Nodes' is as dear there, this saves 30 ms a node, as much as all its mounts cost. That is not measured. Pods' watches are not served, and still have their replay.
+
+## With those three
+
+A quiet machine with 32 AMD EPYC cores, 1,000 nodes, and three runs of each build in turn, under the same drill. Two gateways had two cores. Two apiservers had two for the reconnection, and ten for the restart. The nodes had sixteen.
+An administrator changed one mounted object each second. No answer was wrong, and no renewal failed. The later build has others' changes too.
+
+| All nodes reconnect | fa530fa4 | 1a35031f |
+|---|---|---|
+| A changed ConfigMap or Secret reaches its nodes, p99, s | 21; 18; 17 | **3.6; 4.7; 4.1** |
+| The last watch is open, s. The aim is 20 | 25; 22; 20 | **23; 22; 23** |
+| Lease p99, s | 4.2; 3.1; 2.9 | **2.0; 2.6; 2.2** |
+| The slowest renewal, s | 6.6; 4.8; 5.1 | 3.1; 4.0; 4.0 |
+| The gateways' cores in the case's 15 s | 1.2; 1.1; 1.1 | 0.9; 0.9; 1.0 |
+| Relists | 3; 0; 6 | 2; 1; 6 |
+| **A gateway restarts** | | |
+| Lease p99, ms | 26; 24; 27 | 23; 19; 28 |
+| The slowest watch is back, ms | 745; 489; 606 | 352; 369; 395 |
+| Relists | 1; 0; 1 | 0; 0; 0 |
+
+The first row is of the whole run, and is the mounts' passing. The renewals' gain is the sweep's. We did not build them apart, and Nodes changed too seldom here for the replay to matter.
+The earlier 32 to 36 s were probably in part those of nodes that shared their cores with the apiservers.
+
+**Opening every watch in 20 s is still missed.** It is the apiservers' two cores, at about 0.9 ms a watch, and their profile is flat: 9% for the front proxy's certificate, 8% for growing stacks, 7% for the collector.
+
+## At full size
+
+In the eighth run all 60,000 nodes reconnected at once. **116 were marked, renewals took up to 29 s, and the last watch was back after 130 to 180 s.** That is one run.
+
+- Each machine of nodes had 100,000 dials to make on eight cores, and none was idle for the first 10 s. 113 of the marked nodes were on two machines, which spent over half their time in the kernel. Real nodes have a machine each.
+- Every gateway reached its limit of 18,000 connections, which its 20,000 open files set, though its cores were a quarter idle. The places went to handshakes that waited for those slow nodes. The gateway then closed each new connection, and a node with none makes all its dials again a second later. So we fed the starvation.
+- The apiservers were 90% busy throughout, and bound the watches' return.
+
+While handshakes have over a sixteenth of its places, a full gateway now leaves new connections waiting in the kernel. We tried that with 150 nodes on one core, and a gateway with six connections for each, as at full size.
+The worst second's lease p99 fell from 9.4 to 6.3 s, and renewals were late for 9 s where it had been 13. Each is one run, on a busy machine. It has not been played at full size.
+
 ## What stands in the way
 
-- **Renewals wait for seconds while all nodes reconnect,** since each needs one of its node's 50 handshakes. A balancer that passed the node's address would let the gateway give each node one first.
+- **Renewals wait for seconds while all nodes reconnect,** since each needs one of its node's 50 handshakes. With the sweep that is two seconds, and each dial still costs both ends a connection. A balancer that passed the node's address would let the gateway give each node one first.
 - **At full size about 70 watches a second count as broken with no fault,** of some 1,300 that reach their timeouts. We did not trace them. A clock that gains 50 parts in a million would end a watch 20 ms before its node expects, which the drill counts.
 - **When all apiservers restart together, each node still lists seven times.** Six of those are served from shared lists, and cost an apiserver one question each, but their bytes go to every node.
   No apiserver can show that nothing came and went in the gap, since all their histories begin after it. The store could, to a gateway that may read those keys.

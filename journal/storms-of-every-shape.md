@@ -60,6 +60,50 @@ This is 3ede7b03, three times, and split etcd once. **The host withheld three of
 
 Every aim but the lease's is met in all three runs. That one has to be measured again on a sound host. The gets now came at 2,150 a second, and the apiservers used 3.9 to 4.3 of their 6 cores.
 
+## Alone on the machine, beside split etcd
+
+This is fa530fa4. Keyspace and split etcd took turns, three times each, on 32 AMD EPYC cores that ran nothing else. 56 GiB of the memory was touched first.
+The host withheld at most 0.02 cores from Keyspace's runs, and 0.13, 0.02 and 0.04 from etcd's. With etcd the apiservers also got the gateways' four cores. The cases are those above, after `calm:6s`.
+
+```sh
+taskset -c 24-30 keyspace-gateway drill --json --apiservers 2 --nodes 600 --pods 8 --recovery 10s --apiserver-memory 10GiB --case CASES \
+  --store-cpus 0-5 --controller-cpus 22-23 --probe-cpus 31 \
+  --gateways 2 --direct events,leases --apiserver-cpus 6-17 --gateway-cpus 18-21    # or --gateways 0 --etcd bin/etcd --apiserver-cpus 6-21
+```
+
+| Keyspace | Most growth of an apiserver, % | Probes' lease p99, ms | All nodes' lease p99, ms | Healthy statuses' p99, ms | Administrator's p99, ms | Agents' reads |
+|---|---|---|---|---|---|---|
+| The aim | 50 | 25 | | 2,000 | 500 | |
+| None | 0; 0; 0 | 17.7; 15.5; 12.5 | 24; 21; 13 | 72; 44; 26 | 47; 108; 14 | |
+| All pods | 24; 23; 24 | 15.6; 18.0; 17.3 | 21; 32; 26 | 38; 43; 46 | 17; 17; 74 | 116; 118; 120 |
+| From the cache | 14; 4; 5 | 13.0; 17.2; 7.4 | 27; 25; 18 | 48; 41; 50 | 16; 26; 19 | 116; 116; 124 |
+| In pages | 12; 4; 4 | 24.3; 15.9; 20.7 | 33; 24; 28 | 75; 44; 42 | 18; 18; 19 | 0; 0; 0 |
+| By a label | 0; 0; 0 | 20.9; 18.0; 16.6 | 29; 22; 23 | 60; 61; 52 | 16; 17; 21 | 7,116; 7,118; 7,129 |
+| A custom resource | 12; 17; 7 | 18.8; 12.3; 10.9 | 20; 22; 24 | 38; 52; 39 | 16; 15; 15 | 112; 114; 113 |
+| From the store | 36; 34; 37 | 11.8; 16.4; 17.8 | 20; 22; 24 | 40; 43; 38 | 108; 107; 24 | 96; 104; 93 |
+| Small gets | 0; 0; 0 | 17.0; 12.9; 13.9 | 28; 19; 25 | 44; 39; 36 | 14; 25; 17 | 26,018; 25,922; 25,993 |
+
+**Every aim is met in all 21 storms.** No watch broke, and no renewal, status or administrator's call failed. The lease's aim is judged at the probes, as in every drill with pods.
+The other nodes share their cores with the agents, and were over 25 ms in 9 of the 21. The storms add little to either: with none the p99 was 13 to 24 ms.
+
+| Split etcd | Most growth of an apiserver, % | Probes' lease p99, ms | All nodes' lease p99, ms | Healthy statuses' p99, ms | Administrator's p99, ms | Agents' reads |
+|---|---|---|---|---|---|---|
+| None | 3; 0; 0 | 19.2; 18.8; 20.6 | 23; 22; 32 | 40; 44; 60 | 12; 13; 24 | |
+| All pods | **246; 250; 237** | **4,014; 3,441; 4,391** | 3,785; 3,424; 5,046 | **7,275; 4,948; 5,833** | **7,307; 1,843; 3,785** | 171; 228; 223 |
+| From the cache | 28; 47; 45, **and then ended** | **7,733; 9,241; 10,224** | 8,520; 8,782; 8,716 | **17,039; 18,088; 10,682** | **8,716; 9,699; 11,797** | 82; 162; 172 |
+| In pages | **64;** 49; **55** | **54; 40; 89** | 67; 51; 117 | 110; 80; 170 | 107; 68; 173 | 0; 0; 1 |
+| By a label | 0; 0; 0 | 16.1; 19.8; 16.9 | 18; 25; 23 | 35; 38; 43 | 16; 110; 32 | 7,047; 7,082; 7,025 |
+| A custom resource | **153; 301; 307** | **485; 379; 533** | 506; 459; 623 | 901; 807; 926 | **795;** 430; **598** | 280; 269; 269 |
+| From the store | **81; 154; 63** | **208; 848; 250** | 231; 864; 274 | 365; 477; 451 | 356; 348; 311 | 172; 153; 175 |
+| Small gets | 0; 0; 0 | **54; 128; 73** | 76; 116; 94 | 124; 179; 137 | 212; 132; 138 | 173,796; 163,706; 167,010 |
+
+In the storm from the cache, which inherited the first one's memory, 2, 2 and 1 apiservers passed 10 GiB and were ended. So 26,058, 27,273 and 8,749 watches broke, and 7, 20 and 2 of the administrator's calls failed. No renewal failed.
+
+**The price is the agents' own rate.** They got about half as many wide lists as with etcd, and a sixth of the gets. In those storms the apiservers used 4 to 7 of their 12 cores, and with etcd 13 or more of 16.
+
+**bbf081b1 was played once,** on a machine whose host withheld about ten of its 32 cores. Memory grew by at most 31%, no watch broke, statuses' p99 was at most 0.56 s, and the administrator's 0.37 s, with no failure.
+The probes' lease p99 was 25 to 165 ms, and 95 with no storm. So that run says nothing of the lease's aim, which rests on fa530fa4's runs.
+
 ## Calm reads
 
 Ten agents each made ten small gets a second, for 15 s. f84e26c8 and this build took turns, three times, on six cores of a busy machine.
@@ -68,6 +112,13 @@ Ten agents each made ten small gets a second, for 15 s. f84e26c8 and this build 
 |---|---|---|
 | A get through the gateway | 4.4; 5.0; 5.6 | 4.8; 3.4; 4.4 |
 | What the gateway adds to a list of namespaces on a new connection | 0.4; 0.1; 0.3 | 0.6; 0.2; 0.3 |
+
+Then the same for 8 s, on eight cores of a quiet machine, with 27faf81d:
+
+| Median, ms | f84e26c8 | 27faf81d |
+|---|---|---|
+| A get through the gateway | 3.7; 3.6; 3.3 | 3.5; 4.1; 3.5 |
+| What the gateway adds to that list | 0.4; 0.4; 0.4 | 0.4; 0.3; 0.4 |
 
 The aim of at most 1 ms more is met.
 

@@ -1,6 +1,6 @@
 # What holds the floods now
 
-The aims for the whole rollout are 30 µs for an Event, 40 ms to write and 80 to deliver. Encrypted, the aim is 85% of what the links allow. **This entry measures, and changes neither load.**
+The aims for the whole rollout are 30 µs for an Event, 40 ms to write and 80 to deliver. Encrypted, the aim is 85% of what the links allow. **This entry measures, and changes neither load.** [Its last section](#the-five-aims-of-cost) says where each aim of cost stands.
 
 **Method.** `scripts/compare-drill.sh rollout encrypted` on a quiet machine of 32 cores, three runs each, before [snapshots in floods](bounding-a-floods-replay.md#beside-the-lease-gate). No answer was wrong, and all held the lease gate.
 Stages are the means of the servers' own metrics.
@@ -41,3 +41,17 @@ These floods lasted 8 s, of which the rate takes about 3 to rise.
 | Committing, ms | | 30 | 27 | 29 |
 
 Two seeds of three reach the aim. In the first, one link was a third empty while another was full, so its roles were badly dealt. We did not find which role, and tried no change.
+
+## The five aims of cost
+
+**None is met.** Each was to be met, or to go through three rounds of profiling and change, and have what still holds it measured. A figure is of the latest runs that its link gives.
+
+| Aim | f84e26c8 | Latest | Rounds | What holds it |
+|---|---|---|---|---|
+| The rollout's p99: 40 ms to write, and 80 to deliver | 148 to 334; 218 to 367 | [238 to 336; 328 to 471](a-floods-history-stays-in-memory.md#measured) | [Gets by key](gets-by-key.md), [gathering](gathering-ordinary-loads.md#on-a-quiet-machine), [snapshots](a-floods-history-stays-in-memory.md) | The first client's machine has 8.2 to 8.4 of its 9 cores busy, and the generator alone is 32 to 51 ms late at its p99. Then 10 to 18 ms of waiting for the leader's applier |
+| 30 µs for a get and swap | 59 to 61 | [61 to 64](a-floods-history-stays-in-memory.md#measured) | [Gathering](gathering-ordinary-loads.md#the-flood), [snapshots](a-floods-history-stays-in-memory.md), [huge pages](huge-pages-for-the-heap.md) | The routers alone take 33 µs: system calls 15%, packing 13%, unpacking 8%, prefetching 6%, the cipher 5%, and the rest in many small parts. The leader takes 13, and each follower 6 or 7. No local change halves that |
+| Stock clients on six cores: all 60,000 a second | 21,000 to 31,000 | [23,000 to 35,000](gathering-ordinary-loads.md#on-a-quiet-machine) | [Two trials](where-six-cores-go.md#two-trials), [gets by key](gets-by-key.md#floods-on-that-machine), [gathering](gathering-ordinary-loads.md#on-a-quiet-machine). None gained beyond the noise | Leases, pods and nodes take 3.2 to 3.6 cores, and the flood would need 3.5. The lease gate is missed too |
+| The ordinary load: two fifths of etcd's CPU | Three quarters | [Three fifths](gathering-ordinary-loads.md#on-a-quiet-machine) | [Four](gathering-ordinary-loads.md), of which two were kept | The number of commits. Each costs wake-ups, and each fewer costs delay |
+| Encrypted: 85% of what the links allow | 51,000 to 75,000 a second | [63, 86 and 90%](#encrypted-the-stores-links-unevenly), for three seeds | [Held values](values-that-a-router-holds.md), [sharing full links](sharing-full-links.md), and [the relay](relaying-the-log.md). **All are older than f84e26c8, and none has followed** | For the seed that misses, one store's link is a third empty while another is full. We did not find which role is badly placed |
+
+So the first four have had their rounds. The last has not, since the aim was set.

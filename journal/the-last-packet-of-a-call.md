@@ -35,4 +35,4 @@ In those last runs, ten other cores played a healthy apiserver beside a sick one
 | Pauses for 0.1 s in every 0.2 | 6.9, 8.4, 6.9 | **10.8, 12.8, 10.3** |
 | Has a full link (eight cores, before shared stamps) | 6.9, 7.4, 7.5 | 7.6, 9.2, 9.5 |
 
-The aim is 10 ms. After each pause the other sends twenty calls at once, and we suppose that the healthy calls then gather with those at the stripe and at the ordering group. That was not traced.
+The aim is 10 ms. After each pause the other sends twenty calls at once, and we suppose that the healthy calls then gather with those at the stripe and at the ordering group. That was not traced, and [proved wrong](five-waits-timed.md#the-pausing-apiserver).

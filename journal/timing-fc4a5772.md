@@ -107,4 +107,4 @@ Its 138,934 renewals are 463 s' worth, where the case and its recovery should ta
 If all roles are inflated alike and the nodes' cores were full, the gateways used about 1.2 of their 3 cores, the store 2.2 of 5, and the apiservers 3.6 of 14. That points at the nodes' cores, but does not explain the probes, which had their own.
 With etcd the report is plausible: the nodes used 5.5 cores, the apiservers 10.8, and etcd 3.8.
 
-The next run should give the nodes about twice the cores, keep the drill's log and seconds, and sample each core from outside.
+The next run should give the nodes about twice the cores, keep the drill's log and seconds, and sample each core from outside. [The causes](what-the-drills-nodes-cost.md#the-run-of-3000-nodes-that-measured-the-drill) were found since, and [the run was made again](where-a-rollout-waits.md#3000-nodes-on-one-machine).

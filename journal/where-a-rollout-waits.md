@@ -113,3 +113,76 @@ With 60,000 nodes the scheduler placed 47 pods a second, so no undo finished. Th
 With no scores it takes the first node that fits. That gained nothing by itself, probably because the nodes were in the order of their names, so that each search passed whole parts. Zones make it take the parts in turn. No node got more than 3 of 6,000 pods.
 
 The queue is one for all pods of a priority. Behind about 1,000 waiting pods, one with a higher PriorityClass was bound in 0.06 s, and a plain one not within 12 s. The manual now says so. The drill's unrelated Deployments have none.
+
+## What else a gateway could spare the apiservers
+
+We profiled one apiserver for 15 s of an undo of 600 pods on 600 nodes. The machine was very busy, so only the shares count.
+
+| Share of its CPU | | Could a gateway take it over? |
+|---|--:|---|
+| Updates and patches of objects, mostly pods' statuses | 18% | No. Two thirds of that is `managedFields`, and statuses are not written directly |
+| The collector's workers and assists | 15% | No |
+| Lists and watches, mostly the new pods' mounts | 6% | Only by remembering rights |
+| The check of the front proxy's certificate | 4% | An RSA authority, which kubeadm makes, should cost less than the drill's ECDSA one. We did not try it |
+| Reads of single objects, mostly the GET before a status | 3% | Only by remembering rights |
+
+The rest is spread over the controllers' creates, bindings and deletes, HTTP/2, and the store's client. Nothing that a gateway may refuse or answer is over a twentieth.
+Of 640 requests for tokens, 27 got a 403 because the apiserver had yet to see the pod. Repeating those in the gateway would save each about 0.4 s, so we did not build it.
+
+### Starts before deletions, which was not kept
+
+An operator needs the new pods more than the end of the bad ones. So [a trial](trials/starts-before-deletions.patch) refused a flood's deletions while its namespace's starts found no seat. This is the model, with 1,500 pods on 1,500 nodes and four cores, and three seeds.
+
+| Seconds from the undo | The last pod is made | All are ready | The last bad one is gone | The apiservers were used |
+|---|--:|--:|--:|--:|
+| As it is | 19 to 20 | 30.1 to 30.9 | The same | 87 to 88% |
+| Deletions yield for 1 s | 18 to 20 | 30.0 to 30.9 | 36 to 40 | 71 to 78% |
+| That, only once some status has been refused | 18 to 20 | 30.0 to 30.9 | 31 to 32 | 87 to 88% |
+
+Four more variants, and two denser shapes, gained no more than 6%. **Wrong guess:** we expected the new pods to be ready a third sooner. But they compete with the controllers, and not with the deletions.
+While the controllers fill the apiservers some start is always refused, so the undo ends one tick of a kubelet after the last pod is made. No order of turns can gain more than the idle 13%.
+
+## 3,000 nodes on one machine
+
+This is bbf081b1 and Kubernetes 1.34.3, on 32 virtual AMD EPYC cores that ran nothing else. Split etcd and Keyspace took turns, three runs each. The host withheld 0.01 to 0.21 cores.
+The nodes hold 157,000 watches, and offer 7,500 made-up Events a second beside their pods' own. 3,000 of 6,000 pods crash. With etcd the apiservers also get the gateways' three cores.
+
+```sh
+taskset -c 21-30 keyspace-gateway drill --json --nodes 3000 --pods 2 --mounts 20 --crashing-mounts 1 --services 1 --crashing 0.5 --longest-backoff 1s \
+  --case events+rollout:45s --recovery 150s --apiservers 3 --control-apiservers 1 --apiserver-memory 40GiB \
+  --store-cpus 0-4 --control-apiserver-cpus 13-15 --controller-cpus 19-20 --probe-cpus 31 \
+  --gateways 2 --direct events,leases --apiserver-cpus 5-12 --gateway-cpus 16-18    # or --gateways 0 --etcd bin/etcd --apiserver-cpus 5-12,16-18
+```
+
+| | The aim | Keyspace | Split etcd |
+|---|---|---|---|
+| The drill's promises | Kept | Kept in all three | The lease p99 broke one in all three |
+| Events stored/s. As many were delivered, within 1% | | 10,882; 10,837; 10,658 | 1,271; 1,517; 1,531 |
+| The probes' lease p99, ms | 25 | **27.9; 30.0; 25.5** | 4,948; 1,221; 1,614 |
+| All nodes' lease p50, ms | | 7; 7; 9 | 68; 63; 72 |
+| Their p99, ms | | 668; 848; 1,090 | 5,014; 1,335; 1,589 |
+| Quiet tenant's p99, s | 0.1 | **0.66; 0.87; 1.04** | 10 in each, and 2 to 4% not stored |
+| Healthy statuses' p50, s | | 0.09; 0.10; 0.10 | 6.3; 5.1; 5.9 |
+| Their p99, s | 1 | **1.14; 1.21; 1.44** | 62; 61; 62 |
+| That in the flood's last third | 1 | 0.94; 0.99; **1.52** | 31; 38; 35 |
+| Unrelated Deployments that finished | | 13; 13; 12 | 6; 4; 3 |
+| Their median, s | | 3.1; 3.5; 3.6 | 5.4; 3.1; 12.9 |
+| The slowest, s | 5 | **7.0; 6.2; 9.4** | 70; 82; 80 |
+| The undo, s | A quarter of etcd's | **26; 28; 29** | 62; 54; 56 |
+| Until the Deployment counted all new pods, s | | 17; 15; 17 | 24; 19; 19 |
+| Crashing pods' changes offered/s | | 2,849; 2,766; 2,699 | 1,512; 1,872; 2,090 |
+| Status patches stored/s | | 580; 505; 456 | 282; 336; 335 |
+| Relists. No watch broke | 0 | **822; 454; 428** | 0; 0; 0 |
+| The largest apiserver's peak memory, GiB | | 5.5; 5.3; 4.9 | 13.9; 14.2; 14.6 |
+| Cores of the apiservers, gateways and store | | 9.3 to 9.6, 2.3, and 3.5 to 3.6 | 11.9 to 12.2, none, and 4.0 to 4.1 |
+| Cores of the drill's nodes, of 11 | | 8.5; 8.8; 9.0 | 3.6; 3.9; 4.3 |
+| The p99 of their wait to send a renewal, ms | 100 | **222; 279; 375** | 25; 16; 14 |
+| The probes', ms | 10 | 2.2; 2.5; 2.9 | 2,949; 5.8; 1.4 |
+
+No answer was wrong, no node was marked, no renewal failed or was forwarded by a gateway, and nothing was stale at the end. **The undo is 1.9 to 2.4 times as fast as on split etcd, and the aims for statuses, Deployments and the undo are all missed.**
+
+- The undo is as the model has it: the controllers take 15 to 17 s, and it ends 9 to 13 s later, about one tick of a kubelet. A quarter of etcd's time is less than the controllers alone need.
+- **The drill's own nodes were still short of cores with Keyspace,** where they got seven times the Events stored and 4,500 refusals a second. So its p99s of all nodes, of the quiet tenant and of statuses hold some hundreds of milliseconds of the drill's. The probes were not starved, so their figures stand.
+- We did not trace the relists. A mount whose list passes and whose watch is then forbidden by a later apiserver would count as one.
+- The probes' 2,949 ms with etcd is probably no lack of cores. They renew every 2 s, and one that takes longer makes the next late. The check does not tell those apart.
+- Crashing pods offered 5 to 6 changes for each patch that was stored. So this is half the tenfold overload that the aims are for.

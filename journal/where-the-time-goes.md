@@ -290,7 +290,7 @@ This is the store's own drill, `largest-cluster`, on d5cdae5e: 2.4 million pods,
 | 15 stores of stripes | 23 | 18 | 40 | **Two tunnels.** Leaders had left the starved machines, and two stores sent 61,000 and 63,000 packets a second, with their tunnels' thread 95% busy. Seven others sent 11,000 or fewer |
 | 32 apiservers' machines | 24 | 19 | 30 | One router's merging of pods |
 
-- **A router merges a shard's changes on one thread,** at 55 µs each, so 18,000 a second need a whole core. Any time that a host withholds becomes lateness. That must be spread over cores, or made cheaper, before the first row can hold.
+- **A router merges a shard's changes on one thread,** at 55 µs each, so 18,000 a second need a whole core. Any time that a host withholds becomes lateness. That must be spread over cores, or made cheaper, before the first row can hold. **[That was a wrong guess](a-watch-that-cannot-catch-up.md).**
 - During the lists a stripe's store sent 75 MB a second, where its link can carry 400. The default shard's three sent 118 to 231. So the lists were not bound by bytes. They shared the tunnels with the flood's packets, and the routers' cores with the watches.
 - 19 parts each counted one write as never delivered. As many had a pod watch that was still behind when their apiserver restarted, and the drill counts one for a watch that does not reach its revision in time.
 - The earlier runs stored 149,000 Events a second, on other hosts. This run cannot tell whether the hosts or the changes since then cost the rest.
@@ -335,3 +335,164 @@ No node was marked, no renewal failed, no answer was wrong, and every stored Eve
 1. The apiservers' CPU, for the statuses, registration and probably the undo.
 2. Hosts that withhold a third of a machine. No run here has had none, so the promise cannot be shown on these machines until nodes leave a gateway whose link is full.
 3. The 28 ms of a renewal at the routers, where two round trips and a sync take 5.
+
+## Has the store become slower at 120,000 nodes?
+
+That question is still open, and only machines whose packets are dear can answer it: on one machine the two builds differ by 8%, and at full size they differed by 30%, on different hosts.
+f84e26c8 and fa530fa4 each play a minute of `largest-cluster` in turn, on the same 20 stores and 32 machines of routers. Profiles of the second show what the routers' merge spends there.
+
+**No: the builds' ranges overlap.** Each row is one run of 45 s, with two pods for each node and no other objects. The hosts withheld 14 to 18% from the stores and 18 to 27% from the routers. Two to four of the 32 parts had not ended when their run was stopped, and are left out.
+
+| In their order | Events stored, of those offered | Write p50; p99, ms | Lease p50; p99, ms | A pod's write, p50, ms | Pod watches' p99, s | A store's packets outwards, a second |
+|---|--:|--:|--:|--:|--:|--:|
+| fa530fa4 | 97.8% | 190; 807 | 11.5; 98 | 76 | 31 | 14,000 |
+| f84e26c8 | 84.0% | 322; 737 | 14.2; 86 | 212 | 29 | 10,000 |
+| fa530fa4 | 95.9% | 180; 1,057 | 14.6; 66 | 105 | 28 | 14,000 |
+| f84e26c8 | 97.9% | 222; 508 | 31.5; 91 | 317 | 20 | 9,000 |
+
+The new build's typical write is quicker, and its slowest are slower. **That tail is leaders that piled up.** Three stripes had their leaders on one machine, whose tunnel was then 90% busy, and their round trips took 180 to 198 ms where others' took 71.
+They had [left machines](leaders-leave-slow-machines.md#stripes-piled-up) that were only a little slower. Pod watches are as late in both builds, so that was the hosts and the router's merge, and no regression.
+
+## Seventh run: what was behind, and do nodes leave a full link?
+
+The sixth run left two things that only its size shows. The drill now says which watches are closed and which are behind, and when each step of an undo was taken. And a gateway whose link stays full now sends nodes to others. The same 74 machines play the same job.
+
+**On 12a5521c no undo ended, and this time the cause was found: every apiserver that nodes use had a cache of pods that was minutes behind.** No answer was wrong.
+96 nodes were marked after the gateway's machine was cut off. That was my slip: my script had lost the manual's settings for the kubelets' pings, so they left after 45 s and not 16. The run was ended before its last check.
+
+| Phase | The limit | Half the parts | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Register | 27 s | 35 s | 42 s | 43 s | The drill's own tokens. It had been over 260 s |
+| Start 60,000 pods, from the first registration | 65 s | 367 s | 428 s | 440 s | The gate for arrivals, which opened 2.4 million watches |
+| The undo's new pods are bound | 3 s | 36 s | 51 s | 51 s | The controller manager and the scheduler, whose own apiserver was current |
+| They run | | **None in 150 s** | | | Their nodes had not heard of them |
+
+| Before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal | 7 ms | 31 ms, the mean at the gateways | 71 to 108 ms in the median part's median second |
+| An Event | 11 ms | 110 ms, the mean there | 0.3 to 0.7 s |
+| Events a second | 152,000 offered | 139,000 stored | |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 68 | 19 | 0 | 5 | 8 | **Cores.** In one's profile, 28% replayed pods' changes for watches that reopened, and 14% wrote statuses |
+| Gateways, with routers | 23 | 26 | 0 | 6 | 45 | The store. They sent 185 connections a second to each other |
+| Stores | 20 | 27 | 2 | 13 | 38 | Two hosts, which withheld 27 and 37% |
+| Nodes | 36 | 26 | 0 | 8 | 30 | Answers |
+
+| Second | The store's revision of pods, in thousands | The fifteen caches' |
+|--:|--:|--:|
+| 88 | 495 | 388 to 431 |
+| 165 | 722 | 419 to 527 |
+| About 310 | 1,246 | 523 to 640 |
+
+So the trouble fed itself. The kubelets never saw their pods deleted, so those went on crashing, and their 1,900 statuses a second kept the caches behind. That is also what the sixth run's 13,984 watches must have been: behind with their apiservers, and not stale in the gateway.
+[Statuses now wait for the caches](statuses-wait-for-the-caches.md).
+
+**Moving nodes had a price that I had not counted.** A node's watch of its pods resumes from its last bookmark, which is half a minute old on average. The apiserver then tests every pod's change since against that one node: 60,000 of them, at about 2.5 µs each.
+So each move cost about 150 ms of an apiserver, five times as much as its other 45 watches. When all nodes reconnected after this flood, 25 of the 27 core-seconds in a profile were such replays.
+
+## Eighth run: do the caches keep up?
+
+One machine has no sixteen caches to outrun, so only the same job can show whether [the ceiling on statuses](statuses-wait-for-the-caches.md) lets the undo end. It first plays all nodes' reconnection, on a calm cluster.
+Beside it, on 52 other machines, the 120,000 nodes play their ten minutes again, now that stripes' leaders stay spread and [late watches and lists need fewer round trips](pushing-changes.md).
+
+**On 7b1d0380 the caches kept up through the flood, and all 150,000 Events a second were stored for the first time. Then the two faults set off another circle, and no undo had ended after 80 s,** when I stopped the run. No answer was wrong.
+
+| Phase | The limit | Half the parts | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start 60,000 pods, from the first registration | 65 s | 287 s | 323 s | 324 s | The gate for arrivals |
+| All nodes reconnect, until every watch is back | 20 s | 156 s | 171 s | 171 s | The apiservers' cores, which were 89% busy or withheld at first, and 79% later |
+
+| Before the faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the gateway | 5 ms | 18 ms, the mean | Under 100 ms, which 0.36% passed |
+| At the node | 7 ms | | 72 to 142 ms in the median part's median second |
+| An Event | 11 ms | 69 ms, the mean at the gateways | 0.15 to 0.44 s |
+| A pod's PATCH, at the gateway | 20 ms | 116 ms, where it had been 357 | |
+| Events a second | 153,000 offered | **151,000 stored** | |
+
+| Share of that time, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 59 | 18 | 0 | 7 | 15 | 860 statuses a second, and the new pods' mounts. No cache was over 15,000 revisions behind at three looks, and at one look all were within 2,000 |
+| Gateways, with routers | 21 | 25 | 0 | 9 | 45 | The store |
+| Stores | 20 | 27 | 2 | 8 | 43 | |
+| Nodes | 30 | 24 | 0 | 11 | 34 | Answers |
+
+- **The circle.** The lost apiserver's and gateway's watches of pods made a few caches late. This build left such an apiserver, and moved its watches after 10 s. Their replays made the next ones late, and so 1,200 watches a second went round, with three fifths of a profile in replays.
+  [They now stay for a minute](an-apiserver-that-lags.md#moving-watches-went-round) while pods change quickly.
+- **Reconnection broke a promise: 116 nodes were marked,** and 292 renewals failed. For 50 s renewals took up to 29 s. Each node dials once for each of its watches, so the gateways held 18,000 connections, their limit of files, for 6,000 callers.
+  The gateways had a third of their cores idle. The nodes' machines were 80% busy or withheld, with 2,000 nodes' handshakes each, which real nodes would not share. So the run cannot say how much is ours.
+
+### 120,000 nodes, beside it
+
+A store lost power at 141 s, a zone's stores were cut off for 30 s at 351, and all apiservers listed anew at 440. No answer was wrong, no node was declared dead, no pod was lost, and no list began again. The figures are the 32 parts' own.
+
+| | The target | Best part | Half | Last | Earlier, on d5cdae5e | Why the last were last |
+|---|--:|--:|--:|--:|--:|---|
+| An apiserver's pod watch, p99 | 1 s | 3.6 s | 17 s | 133 s | 1.6 to 365 s | A watch is one TLS connection of 330 MB a second. Its writer and its reader each need nearly half a core, so it catches up slowly |
+| Its list of all pods | 60 s | 218 s | 233 s | 262 s | Not done in 193 s | They shared the stores' tunnels with the flood |
+| Lease p99 | 100 ms | 74 ms | 78 ms | 165 ms | 129 to 266 ms | Five parts passed 100 ms |
+| Events stored a second, before the faults | 150,000 | | All | | | |
+| In the whole run | | | About 121,000 | | 105,000 | See below |
+
+| Share of the time before the faults, % | Computing | Sending | Withheld | Idle |
+|---|--:|--:|--:|--:|
+| 20 stores | 17 | 25 | 10 | 46 |
+| 32 apiservers' machines | 30 | 28 | 10 | 32 |
+
+- Leaders now stayed spread until the faults: no machine led more than two stripes of Events.
+- **The dead store's set could not carry its load on two machines.** Their tunnels also sent the snapshots that healed it, and one's host withheld half its time. Leaders there fell silent for over 350 ms and changed 25 times in two minutes, and for half a minute the shard stored a third of the flood.
+  The guard against circling looks at late ticks, and a full link makes none. It should look at that too, but a longer wait for a leader slows real failovers, and I had no second run to try it with.
+- Each part counted one or two writes as never delivered. The drill counts one for each watch that has not reached its revision when the apiserver restarts, or when the run ends, and the eleven parts with two were mostly those whose watches were latest.
+
+## Ninth run: does the undo end?
+
+The same 74 machines play the flood, the two faults and the undo once more, with both cures.
+
+**On bbf081b1 all 30 parts' rollouts were undone, in 46 s at the median, through both faults.** No node was marked, no renewal failed, no answer was wrong, and every stored Event was delivered. At the end no watch was closed or behind, and no status was old.
+**The lease p99 was 210 ms over the case, so the promise of 100 was still missed.** An apiserver was killed 95 s into the flood, and a gateway's machine was cut off for a minute at 104 s.
+
+| Phase | The limit | Half the parts | 90% | Last | Why the last were last |
+|---|--:|--:|--:|--:|---|
+| Start 60,000 pods, from the first registration | 65 s | 297 s | 320 s | 326 s | The gate for arrivals |
+| Undo 6,000 pods | 3 s | 46 s | 54 s | 77 s | Not traced. Every new pod was made within 25 s, bound within 34 s and started within 52 s |
+
+| Over the case, with both faults | The limit | Typical | Slowest 1% |
+|---|--:|--:|--:|
+| A renewal, at the node | 9 ms, since a round trip took 3 | 20.5 ms | **210 ms** in the flood, and 153 with the undo. The lost gateway's nodes took 16 s |
+| At the gateway, before the faults | 7 ms | 20 ms, the mean | Under 100 ms, which 0.31% passed |
+| An Event | 14 ms | 68 ms | 373 ms |
+| Events a second | 152,000 offered | **147,000 stored** | |
+| A healthy pod's status | 30 ms | 137 ms | 1.3 s |
+| A crashing pod's | | 4.6 s | 24 s. 5,550 changes a second became 930 patches |
+| An unrelated Deployment, of nine | 2 s | 8.6 s | 40 s |
+
+| Share of the time before the faults, % | Computing | Sending | Disk | Withheld | Idle | What they waited for, or did |
+|---|--:|--:|--:|--:|--:|---|
+| Apiservers | 52 | 21 | 0 | 5 | 22 | Statuses and mounts. Their caches were within 18,000 revisions of each other, and 34,000 just after the faults |
+| Gateways, with routers | 18 | 25 | 0 | 8 | 49 | The store |
+| Stores | 20 | 28 | 2 | 5 | 45 | Round trips. With six stores, the lease leader's machine also led a stripe of Events |
+| Nodes | 27 | 24 | 0 | 9 | 40 | Answers. They sent 99% of renewals within 13 to 18 ms of their time |
+
+The operator's own calls at the nodes' address failed 18 times in 814, and were slowest at 30 s. I take that to be the gateway that was cut off. The report also calls the case not recovered, with nothing overdue, probably since the killed apiserver was never started again.
+
+**What stands in the way,** in order:
+
+1. **The lease tail lies between node and gateway.** 99.7% of renewals were under 100 ms at the gateways, while the median part's second had a p99 of 50 to 130 ms. Both ends have a tunnel of one thread, and hosts that withhold a tenth. A run on real links would tell whether anything of ours is left.
+2. **A watch of pods that reopens costs an apiserver a replay of all pods' changes.** That bounds how fast nodes can move, and made reconnection take 171 s. Only a gateway that knew each node's last change could spare it, and that needs a feed of all pods.
+3. **The undo waits for the controller manager and the scheduler,** for 34 of its 46 s.
+
+## Tenth run: do all nodes reconnect unmarked?
+
+Since the eighth run, a gateway at its limit of files lets new connections wait, where it closed them. Only 60,000 nodes reach that limit. The same build plays their reconnection, and then the flood and the undo for a second time.
+
+**Eight nodes were still marked, where 116 had been, and the last watch was back after 78 s.** For 50 s renewals took 15 to 35 s, and 241 failed. The drill's own nodes were starved then too, so this still does not divide the blame. It is one run of each.
+
+| Until a watch was open again | The target | Half | 99% | Last |
+|---|--:|--:|--:|--:|
+| 3.8 million reopenings | 20 s | 18 s | 57 s | 78 s |
+
+The flood that followed stored 151,600 Events a second, with a lease p99 of 97 ms for all nodes and 114 for the probes. I set the faults late by mistake, so both fell in the undo's first seconds, and that p99 had little of them.
+**The undo then took 128 s at the median, and 96 to 152,** where the ninth run's took 46. New pods were bound within 49 s and seen within 57, but started up to 148 s late, beside 40,000 refusals by 403. I take that to be apiservers whose authorizers were behind, after the faults' replays. I had no metrics of this run.
+All were undone, no answer was wrong, and nothing was stale at the end.

@@ -82,6 +82,7 @@ func addPodFlags(cmd *cobra.Command, o *kubelets.Rollout) {
 	flags.BoolVar(&o.Workload.CrashingService, "crashing-service", false, "put those pods behind a Service")
 	flags.IntVar(&o.Workload.Services, "services", 5, "how many of the other Deployments have a Service. There are five for each pod of a node")
 	flags.IntVar(&o.Workload.Mounts, "mounts", 1, "how many ConfigMaps each pod uses, and how many Secrets. With more, fewer pods make as many watches")
+	flags.IntVar(&o.Workload.CrashingMounts, "crashing-mounts", 0, "another number for the pods that a rollout replaces, each of which opens its watches anew")
 	flags.Float64Var(&o.Load.Pods.ReadinessRate, "readiness-changes", 20, "how often a second some healthy pod loses or regains its readiness")
 	flags.StringVar(&o.Load.Pods.AgentPath, "agents-read", "/api/v1/pods", "what each node's agent reads in the case agents")
 	flags.DurationVar(&o.Load.Pods.AgentPause, "agents-pause", time.Second, "how long it waits after each read")

@@ -51,6 +51,11 @@ func TestMachinesReturnWithoutTheLastToStop(t *testing.T) {
 	y.run(y.admin("apply")...)
 	outage(inTurn, func() {})
 	outage(together, func() {})
+	outage(func() {
+		for _, m := range y.machines {
+			y.cutPower(m)
+		}
+	}, func() {})
 	y.check()
 }
 

@@ -99,9 +99,6 @@ func (c alertCase) scrapedEvery(interval time.Duration, alert string) map[string
 
 // Prometheus' own engine runs the shipped rules. The store's job has the manual's interval, and the gateway's may also have Prometheus' default.
 func TestEveryAlertFires(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("needs Prometheus' promtool on the PATH")
-	}
 	for file, intervals := range map[string][]time.Duration{
 		"deploy/prometheus-alerts.yaml": {5 * time.Second},
 		"deploy/gateway-alerts.yaml":    {5 * time.Second, 30 * time.Second, time.Minute},
@@ -116,13 +113,26 @@ func TestEveryAlertFires(t *testing.T) {
 				tests = append(tests, c.scrapedEvery(interval, rule.Alert))
 			}
 		}
-		dir := t.TempDir()
-		text, err := yaml.Marshal(map[string]any{"rule_files": []string{"rules.yaml"}, "evaluation_interval": "5s", "tests": tests})
-		check(t, err)
-		check(t, os.WriteFile(filepath.Join(dir, "tests.yaml"), text, 0o600))
-		check(t, os.WriteFile(filepath.Join(dir, "rules.yaml"), read(t, file), 0o600))
-		if out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", filepath.Join(dir, "tests.yaml")).CombinedOutput(); err != nil {
-			t.Errorf("%s: %v\n%s", file, err, out)
-		}
+		playRules(t, file, tests...)
+	}
+}
+
+func TestNotServingSparesARoleThatLeavesSecretsOut(t *testing.T) {
+	allAreForbidden := after(6*time.Minute, gauge(`keyspace_gateway_feeds{state="open"}`, 7, 0), gauge(`keyspace_gateway_feeds{state="forbidden"}`, 1, 8))
+	playRules(t, "deploy/gateway-alerts.yaml", allAreForbidden.scrapedEvery(30*time.Second, "KeyspaceGatewayNotServing"))
+}
+
+func playRules(t *testing.T, file string, tests ...any) {
+	t.Helper()
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs Prometheus' promtool on the PATH")
+	}
+	dir := t.TempDir()
+	text, err := yaml.Marshal(map[string]any{"rule_files": []string{"rules.yaml"}, "evaluation_interval": "5s", "tests": tests})
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(dir, "tests.yaml"), text, 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, "rules.yaml"), read(t, file), 0o600))
+	if out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", filepath.Join(dir, "tests.yaml")).CombinedOutput(); err != nil {
+		t.Errorf("%s: %v\n%s", file, err, out)
 	}
 }

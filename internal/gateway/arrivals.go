@@ -59,9 +59,12 @@ func (r *request) arrivalRank() (rank int, flow uint64) {
 
 func (r *request) joinArrivals() {
 	rank, flow := r.arrivalRank()
-	if rank == knownMountRank && r.room.FullOfWatches() > fullForKnownMounts && r.arrivals.Stats().Waiting > mostWaitingArrivals {
+	switch {
+	case rank != knownMountRank:
+		r.arrivals.Join(rank, flow, r.seated)
+	case r.room.FullOfWatches() > fullForKnownMounts && r.arrivals.Stats().Waiting > mostWaitingArrivals:
 		r.refuse(shed, apicall.Shed())
-		return
+	default:
+		r.joinAsKnownMount(flow)
 	}
-	r.arrivals.Join(rank, flow, r.seated)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -32,9 +31,10 @@ type framed struct {
 	watched func()           // or nil
 	pods    *podstatus.Watch // or nil
 	unread  *unreadBytes     // of a watch or a node's other call, or nil
-	leave   context.CancelFunc
+	present presence
 
 	servable   *served.Read // or nil
+	askedOnce  bool         // as a question, which the feed then could not answer
 	listAnswer room.Claim   // of a list that is forwarded after all
 
 	sent   time.Time
@@ -82,7 +82,7 @@ func (h *handler) take(peer *front.Peer, head h2.Head) h2.Taker {
 		return h2.Refusal{RetryAfter: apicall.RetryAfter()}
 	}
 	f.way, f.head.Fields = f, slices.Clone(head.Fields)
-	f.ctx, f.leave = context.WithCancel(context.Background())
+	f.ctx = &f.present
 	return f
 }
 
@@ -117,7 +117,7 @@ func (f *framed) Sent(bytes int) {
 }
 
 func (f *framed) Gone() {
-	f.leave()
+	f.present.leave()
 	f.giveUp()
 }
 

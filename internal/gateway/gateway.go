@@ -70,7 +70,7 @@ type Options struct {
 	Log   *slog.Logger
 }
 
-// A Gateway stores nothing. Of other gateways it knows only how many connections they have, and have room for.
+// A Gateway stores nothing. Of other gateways it knows only how many connections they have, and whether they have room.
 type Gateway struct {
 	options     Options
 	credentials atomic.Pointer[identity.Credentials]
@@ -132,6 +132,7 @@ func Start(listen func() (net.Listener, error), o Options) (_ *Gateway, err erro
 	}
 	go g.handler.brake.FollowLag(ctx, g.front.Loops.Lag)
 	go g.handler.tickPodTurns(ctx)
+	go g.handler.followCacheLag(ctx)
 	go g.handler.probeStalledStatuses(ctx)
 	go g.balanceLoad(ctx)
 	go g.reload(ctx)

@@ -65,6 +65,7 @@ type handler struct {
 	metrics                  *metrics
 	leaving                  atomic.Bool
 	crowded                  atomic.Bool // it is nearly full, and other gateways have room
+	declines                 atomic.Bool // it has been overworked, and has all of its lowered share
 	isolated                 atomic.Bool // it has no apiserver, and other gateways have
 	renewed                  atomic.Bool // an apiserver has renewed a Lease since the balancer last looked
 }
@@ -88,6 +89,8 @@ func (h *handler) failUnready(w http.ResponseWriter) (failed bool) {
 	case h.crowded.Load():
 		// At 404, HAProxy's disable-on-404 sends no new callers, and leaves the present ones connected.
 		http.Error(w, "the gateway is nearly full, and others have room", http.StatusNotFound)
+	case h.declines.Load():
+		http.Error(w, "the gateway's link or cores have been full, and others have room", http.StatusNotFound)
 	default:
 		return false
 	}

@@ -18,12 +18,12 @@ const (
 
 // fullness is 1 when the gateway can take no more connections, or no more watches.
 func (g *Gateway) fullness() float64 {
-	return max(float64(g.front.Connections())/float64(g.front.MostConnections), g.handler.room.FullOfWatches())
+	return max(float64(g.front.Kept())/float64(g.front.MostConnections), g.handler.room.FullOfWatches())
 }
 
 // fits returns how many connections like its present ones would make the gateway comfortably full.
 func (g *Gateway) fits() int {
-	connections := g.front.Connections()
+	connections := g.front.Kept()
 	if connections == 0 {
 		return int(comfortablyFull * float64(g.front.MostConnections))
 	}
@@ -32,7 +32,7 @@ func (g *Gateway) fits() int {
 
 // balanceLoad keeps the gateway near its share of all gateways' connections, and tells the operator when it is nearly full.
 func (g *Gateway) balanceLoad(ctx context.Context) {
-	b := &balancer{Gateway: g, roster: balance.NewRoster(g.apiservers.Ask), gateways: len(g.apiservers.Servers())}
+	b := g.newBalancer(ctx)
 	for pause.For(ctx, balance.RoundTime) {
 		round, cancel := context.WithTimeout(ctx, balance.RoundTime)
 		leaving := g.handler.leaving.Load()
@@ -55,14 +55,26 @@ type balancer struct {
 	*Gateway
 	roster     *balance.Roster
 	mover      balance.Mover
+	strain     *balance.StrainMeter
+	relief     balance.Relief
 	gateways   int // at the last exchange. Before any, as many as there are apiservers
 	isolation  isolatedWatch
 	stranding  balance.Stranding
 	full, deaf bool // as last logged: it is nearly full, and it cannot hear the other gateways
 }
 
+func (g *Gateway) newBalancer(ctx context.Context) *balancer {
+	return &balancer{
+		Gateway: g, roster: balance.NewRoster(g.apiservers.Ask), gateways: len(g.apiservers.Servers()),
+		strain: balance.StartStrainMeter(ctx, func() time.Duration { return g.handler.link.Stats().Busy }, g.front.Loops.Lag),
+	}
+}
+
 func (b *balancer) round(ctx context.Context) {
-	own := balance.Load{Connections: len(b.front.Movable()), Fits: b.fits(), Busy: b.handler.arrivals.Stats().Waiting > mostWaitingArrivals}
+	waiting := b.handler.arrivals.Stats().Waiting
+	own := balance.Load{Connections: len(b.front.Movable()), Fits: b.fits(), Busy: waiting > mostWaitingArrivals}
+	b.relief.Note(b.strain.Read(), waiting >= manyArrivals)
+	own = b.relief.Describe(time.Now(), own)
 	others, joined, err := b.roster.Exchange(ctx, own)
 	if err != nil {
 		others = nil
@@ -76,17 +88,33 @@ func (b *balancer) round(ctx context.Context) {
 		b.mover.Restart()
 	}
 	if len(others) > 0 {
-		b.sendAway(own.Fits, others)
+		b.sendAway(own, others)
+	}
+	b.relieve(own, others)
+}
+
+// relieve follows sendAway, so that the load balancer has a round in which to hear of a step.
+func (b *balancer) relieve(own balance.Load, others []balance.Load) {
+	b.relief.Round(time.Now(), own, others)
+	next := b.relief.Describe(time.Now(), own)
+	b.handler.declines.Store(balance.Declines(next, others))
+	b.handler.metrics.strain.Set(b.relief.Strain())
+	b.handler.metrics.weight.Set(next.Weight())
+	switch {
+	case own.Relief == 0 && next.Relief > 0:
+		b.options.Log.Warn("the gateway's link or cores stay full, so it sends nodes to gateways that have room")
+	case own.Relief > 0 && next.Relief == 0:
+		b.options.Log.Info("the gateway takes its whole share of the nodes again")
 	}
 }
 
-func (b *balancer) sendAway(fits int, others []balance.Load) {
+func (b *balancer) sendAway(own balance.Load, others []balance.Load) {
 	peers := b.front.Movable()
 	callers := make([]balance.Caller, len(peers))
 	for i, peer := range peers {
 		callers[i] = balance.Caller{Account: peer.Account(), Since: peer.Since, Watching: peer.Watches.Load() > 0}
 	}
-	for _, i := range b.mover.Round(time.Now(), callers, fits, others) {
+	for _, i := range b.mover.Round(time.Now(), callers, own, others) {
 		peers[i].SendAway()
 		b.handler.metrics.sentAway.Inc()
 	}

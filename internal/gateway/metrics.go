@@ -34,6 +34,7 @@ type metrics struct {
 	requests              *prometheus.CounterVec
 	times                 *prometheus.HistogramVec
 	slowWatches, sentAway prometheus.Counter
+	strain, weight        prometheus.Gauge
 
 	counters  [apicall.Kinds][outcomes]prometheus.Counter
 	observers [apicall.Kinds]prometheus.Observer
@@ -54,7 +55,14 @@ func newMetrics() *metrics {
 		sentAway: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "keyspace_gateway_connections_sent_away_total", Help: "Connections that were ended so that their callers would move to an emptier gateway.",
 		}),
+		strain: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "keyspace_gateway_strain_ratio", Help: "The part of the last 30 s in which the gateway's link was full, or twice that in which it was short of cores, up to 1.",
+		}),
+		weight: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "keyspace_gateway_share_ratio", Help: "The gateway's share of the connections, beside that of one which has not been overworked.",
+		}),
 	}
+	m.weight.Set(1)
 	for kind := range apicall.Kind(apicall.Kinds) {
 		m.observers[kind] = m.times.WithLabelValues(kind.String())
 		for o, name := range outcomeNames {
@@ -75,7 +83,7 @@ func (m *metrics) served(kind apicall.Kind, o outcome, took time.Duration) {
 func (g *Gateway) Register(registry prometheus.Registerer) {
 	g.options.Audit.Register(registry)
 	h := g.handler
-	registry.MustRegister(h.metrics.requests, h.metrics.times, h.metrics.slowWatches, h.metrics.sentAway)
+	registry.MustRegister(h.metrics.requests, h.metrics.times, h.metrics.slowWatches, h.metrics.sentAway, h.metrics.strain, h.metrics.weight)
 	gauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read))
 	}
@@ -102,8 +110,9 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) }))
 	}
 	gauge("keyspace_gateway_served_watches", "Watches under way that the gateway serves from its feeds.", nil, func() float64 { return float64(h.served.Stats().Watches) })
-	const feedsHelp = "The gateway's own watches, from which it serves its callers'. Those of a broken one are forwarded."
+	const feedsHelp = "The gateway's own watches, from which it serves its callers'. Those of a forbidden or broken one are forwarded."
 	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "open"}, func() float64 { return float64(h.served.Stats().Feeds) })
+	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "forbidden"}, func() float64 { return float64(h.served.Stats().ForbiddenFeeds) })
 	gauge("keyspace_gateway_feeds", feedsHelp, prometheus.Labels{"state": "broken"}, func() float64 { return float64(h.served.Stats().BrokenFeeds) })
 	counter("keyspace_gateway_served_lists_total", "Lists, and watches that begin with every object, that were answered from a shared list.", func() int64 { return h.served.Stats().Lists })
 	counter("keyspace_gateway_served_watches_behind_total", "Served watches that were ended since their callers fell behind the events that the gateway keeps.", func() int64 { return h.served.Stats().SlowWatches })

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"path"
 	"strings"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
+
+	"example.com/keyspace.git/internal/gateway/balance"
 )
 
 // A mockRoster keeps the Leases by which gateways tell their loads.
@@ -145,4 +148,35 @@ func TestAFullGatewayAsksForNoMoreNodesOnlyWhileAnotherHasRoom(t *testing.T) {
 	large.node().call("GET", "/readyz", "").want(t, 200)
 	large.Shutdown()
 	eventually(t, "it to take nodes again", func() bool { return readiness() == http.StatusOK })
+}
+
+func TestAGatewayWhoseLinkStaysFullSendsCallersToOneAtEase(t *testing.T) {
+	t.Parallel()
+	if !inOwnNetwork(t) {
+		return
+	}
+	const callers = 64
+	r := before(t, answerEndlesslyToGets)
+	_, port, _ := net.SplitHostPort(r.address)
+	var flood sync.WaitGroup
+	t.Cleanup(flood.Wait)
+	nodes := make([]client, callers)
+	for i := range nodes {
+		nodes[i] = r.client(issue(r.ca, time.Hour, fmt.Sprint("caller-", i)))
+		nodes[i].call("PUT", leasePath, "a").want(t, 200)
+	}
+	must(exec.CommandContext(t.Context(), "sh", "-ec", fmt.Sprintf(narrowLink, port, "sport")).Output())
+	for i, node := range nodes[:16] {
+		flood.Go(func() {
+			node.repeat(t.Context(), "GET", fmt.Sprintf("/api/v1/namespaces/%d/pods", i), new(byteCounter))
+		})
+	}
+	other, hasty := balance.NewRoster(r.apiservers.Ask), r.newBalancer(t.Context()) // whose rounds come far sooner than the gateway's own
+	soon(t, "the gateway to decline, and to send callers away", func() bool {
+		_, _, _ = other.Exchange(t.Context(), balance.Load{Connections: callers, Fits: 100 * callers, AtEase: true})
+		hasty.round(t.Context())
+		answer := httptest.NewRecorder()
+		r.Readyz(answer, nil)
+		return answer.Code == http.StatusNotFound && len(r.front.Movable()) < callers
+	})
 }

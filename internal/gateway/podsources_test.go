@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // Only the apiserver that has told a node of a new pod is sure to know of it.
@@ -53,4 +56,34 @@ func TestALateAPIServersRefusalOfANewPodsNeedsIsNotPassedOn(t *testing.T) {
 			}
 		}
 	}
+}
+
+// An apiserver's authorizer can be seconds behind its own watch of pods.
+func TestANewPodsNeedsAreMetIfAnyAPIServerKnowsOfIt(t *testing.T) {
+	t.Parallel()
+	var late atomic.Value
+	serve := func(name string) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/v1/pods" {
+				late.Store(name)
+				hang(w, r)
+			} else if late.Load() == name {
+				http.Error(w, "no relationship found", http.StatusForbidden)
+			}
+		}
+	}
+	r := newRig(t)
+	node := r.start(r.apiserver(serve("a")), r.apiserver(serve("b"))).node()
+	defer node.open(watchPath).Close()
+	get := func() int { return node.call("GET", "/api/v1/namespaces/shop/pods/web", "").status }
+	eventually(t, "the other apiserver to be asked", func() bool { return get() == http.StatusOK })
+	var denied error
+	for i := 0; i < 200 && denied == nil; i++ {
+		if status := get(); status == http.StatusForbidden {
+			denied = fmt.Errorf("get %d was denied, though an apiserver had allowed the same", i)
+		} else if status != http.StatusOK {
+			t.Fatal("a get has the status", status)
+		}
+	}
+	knownbug.Shows(t, "a late apiserver denies a new pod's needs", denied)
 }

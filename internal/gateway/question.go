@@ -21,11 +21,15 @@ func (f *framed) prepareToServe(relay *upstream.Relay) {
 		relay.Head.URI, relay.Receiver = f.path+"?"+served.Question(f.query), &question{request: f}
 	case f.Kind == apicall.Watch:
 		relay.Receiver = &takeover{request: f, read: *f.servable}
+		if query, ok := f.served.WithoutReplay(*f.servable, f.query); ok && !f.askedOnce {
+			relay.Head.URI, relay.Receiver = f.path+"?"+query, &question{request: f}
+		}
 	}
 }
 
 // A question receives the answer to a caller's own list, or watch that begins with every object, which the gateway has narrowed to no objects.
 // The caller gets a refusal as it is. If the apiserver accepts, the caller gets the objects from a snapshot.
+// It also receives the answer to a resumed watch that the gateway has moved on to the present. That caller gets its events from the feed.
 type question struct {
 	request  *framed
 	accepted bool
@@ -43,6 +47,15 @@ func (q *question) Began(status int, fields []h2.Field, last bool) {
 		relay.Cancel()
 	}
 	encoding, known := acceptedEncoding(status, fields)
+	if !f.asksOnly {
+		if known && f.served.Feed(*f.servable, encoding).Resume(f.servedCaller(*f.servable), fields) {
+			f.forwarded(status, relay.Server, f.sent)
+		} else {
+			f.askedOnce = true
+			f.forward()
+		}
+		return
+	}
 	if !known {
 		f.forwardWhole()
 		return

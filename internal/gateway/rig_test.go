@@ -148,7 +148,7 @@ type apiserver struct {
 	*httptest.Server
 	served, connections                 atomic.Int64
 	unready, lacksStore, ignoresProxies atomic.Bool
-	lacksKMS                            atomic.Bool
+	lacksKMS, lags                      atomic.Bool
 	frozen                              sync.RWMutex
 	roster                              *mockRoster
 }
@@ -168,6 +168,10 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 			<-r.Context().Done()
 		case path == probedNode:
 			w.WriteHeader(http.StatusNotFound)
+		case strings.HasSuffix(path, "/kube-public/pods") && a.lags.Load():
+			w.WriteHeader(http.StatusGatewayTimeout)
+		case strings.HasSuffix(path, "/kube-public/pods"):
+			fmt.Fprint(w, `{"metadata": {"resourceVersion": "7"}}`)
 		case strings.HasSuffix(path, "/selfsubjectreviews"):
 			var review authentication.SelfSubjectReview
 			if review.Status.UserInfo.Username = certificateName(r); !a.ignoresProxies.Load() {

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -88,6 +90,10 @@ func TestReadsAreForwardedIfTheGatewayLacksItsRoles(t *testing.T) {
 	second := store.put("services", "shop", "web", 10)
 	plain.want(t, "MODIFIED", second)
 	initial.want(t, "MODIFIED", second)
+	eventually(t, "a feed that is forbidden, and none that is broken", func() bool {
+		stats := r.handler.served.Stats()
+		return stats.ForbiddenFeeds == 1 && stats.BrokenFeeds == 0
+	})
 	plain.Close()
 	initial.Close()
 	eventually(t, "an empty room", func() bool { return r.handler.room.Full() == 0 })
@@ -354,4 +360,58 @@ func TestTheFirstWatchesOfANewTokenAreServedAndResumed(t *testing.T) {
 	services.Close()
 	pods.Close()
 	eventually(t, "no request to hold room", func() bool { return r.handler.room.FullOfWatches() == 0 && r.handler.watches.open.Load() == 0 })
+}
+
+func TestAWatchFromFarBackIsAskedFromThePresentAndMissesNothing(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	serve := store.apiserver()
+	var beforeAnswer atomic.Pointer[func()]
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Remote-User") != "" {
+			if hook := beforeAnswer.Swap(nil); hook != nil {
+				(*hook)()
+			}
+		}
+		serve(w, r)
+	})
+	node := r.node()
+	kept := node.watch(namedSecret+"kept", firstVersion)
+	r.awaitServed(store, 1)
+	changeKept := func() int {
+		version := store.put("secrets", "shop", "kept", 10)
+		kept.want(t, "MODIFIED", version)
+		return version
+	}
+	first, dropped := changeKept(), store.put("secrets", "shop", "dropped", 10) // of which the feed keeps no frame, since nobody watches it
+	for i := range 300 {
+		store.put("secrets", "other", fmt.Sprint(i), 10)
+	}
+	present := changeKept()
+	wantAskedFrom := func(version int) {
+		t.Helper()
+		last := locked(store, func() string { return store.asked[len(store.asked)-1] })
+		if !strings.Contains(last, fmt.Sprint("resourceVersion=", version)) {
+			t.Errorf("the apiserver was asked %s, and not from %d", last, version)
+		}
+	}
+
+	again := node.watch(namedSecret+"kept", firstVersion)
+	wantAskedFrom(present)
+	again.want(t, "MODIFIED", first)
+	again.want(t, "MODIFIED", present)
+	node.watch(namedSecret+"dropped", firstVersion).want(t, "MODIFIED", dropped)
+	wantAskedFrom(firstVersion)
+
+	var raced atomic.Int64
+	beforeAnswer.Store(new(func() {
+		raced.Store(int64(store.put("secrets", "shop", "raced", 10)))
+		changeKept() // so the feed has passed that change, and dropped it
+	}))
+	late := node.watch(namedSecret+"raced", firstVersion)
+	late.want(t, "MODIFIED", int(raced.Load()))
+	wantAskedFrom(firstVersion)
+
+	store.forbid(nodeA)
+	node.call("GET", fmt.Sprint(namedSecret, "kept&watch=true&resourceVersion=", firstVersion), "").want(t, 403)
 }

@@ -42,6 +42,10 @@ func TestARestartingAPIServersRefusalIsNotPassedOn(t *testing.T) {
 				t.Errorf("%s gets %d %q, at which client-go does not ask again", call, got.status, got.body)
 			}
 		}
+		// This refusal may be a backend's, which must not get the request twice.
+		eventually(t, "a proxied request's 403", func() bool {
+			return node.call("POST", "/api/v1/namespaces/shop/services/web/proxy?order=1", "{}").status == http.StatusForbidden
+		})
 
 		knowsRoles.Store(true)
 		a.unready.Store(false)

@@ -52,6 +52,19 @@ func (h *handler) tickPodTurns(ctx context.Context) {
 	}
 }
 
+// followCacheLag returns when ctx ends.
+func (h *handler) followCacheLag(ctx context.Context) {
+	const every = 500 * time.Millisecond
+	for pause.For(ctx, every) {
+		if !h.podTurns.WantsCacheLag(time.Now()) {
+			continue
+		}
+		if lag, known := h.apiservers.PodCacheLag(ctx, podstatus.LateCache); known {
+			h.podTurns.CacheLags(time.Now(), lag)
+		}
+	}
+}
+
 // followPods returns a reader for an answer with this head, if that is a node's watch of pods. Otherwise it returns nil.
 func (r *request) followPods(status int, fields []h2.Field) *podstatus.Watch {
 	encoding, known := watchstream.EncodingOf(h2.Value(fields, "content-type"))

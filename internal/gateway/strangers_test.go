@@ -3,6 +3,7 @@ package gateway
 import (
 	"crypto/tls"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -85,4 +86,22 @@ func TestAStrangerWhoseListsNeverArriveStopsNoNodesList(t *testing.T) {
 	}
 	eventually(t, "the stranger to have all that it can", func() bool { return refused.Load() > 0 })
 	r.node().call("GET", "/api/v1/namespaces/shop/configmaps?fieldSelector=metadata.name%3Dkube-root-ca.crt", "").want(t, 200)
+}
+
+func TestACallerWaitsWhileACrowdsHandshakesFillTheGateway(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.options.Memory = 8 << 20
+	r.start(r.apiserver(func(http.ResponseWriter, *http.Request) {}))
+	var crowd []net.Conn
+	for range r.front.MostConnections {
+		crowd = append(crowd, must(net.Dial("tcp", r.address)))
+	}
+	eventually(t, "a full gateway", func() bool { return r.front.Connections() == int64(len(crowd)) })
+	time.AfterFunc(200*time.Millisecond, func() {
+		for _, conn := range crowd {
+			conn.Close()
+		}
+	})
+	r.node().call("PUT", leasePath, "a").want(t, 200)
 }

@@ -10,7 +10,8 @@ import (
 // To a router, a few lost packets in a row look like a cut, and among many routers that is always happening to one.
 // A move of leadership holds up the writes of all. So the more routers reach the leader for each that does not,
 // the longer a complaint about it must last before it counts. It must also last if this replica loses packets to that router too,
-// since the next leader would then do no better. See journal/bugs/one-routers-losses-moved-the-leader.md.
+// since the next leader would then do no better. None of that holds if the router has found the path cut: see shardapi.Complaint.
+// See journal/bugs/one-routers-losses-moved-the-leader.md.
 const (
 	fewRouters         = 8 // or fewer are believed at once
 	patienceEachRouter = 100 * time.Millisecond
@@ -47,17 +48,17 @@ func complaintPatience(routers, complaining int, lossy bool) time.Duration {
 
 // hearUnreached passes on which replicas a router cannot reach, or answers its roll call.
 func (c *core) hearUnreached(from *router, payload []byte) error {
-	replicas, err := shardapi.ParseUnreached(payload)
+	said, err := shardapi.ParseComplaint(payload)
 	if err != nil {
 		return err
 	}
 	c.drive(func(n *consensus.Node) {
-		status := n.Status()
+		status, replicas := n.Status(), said.Unreached
 		if replicas == shardapi.RollCall {
 			from.conn.Send(shardapi.FramePresent, shardapi.Present{Slack: time.Duration(status.SlackTicks) * tickEvery}.Append)
 			return
 		}
-		if status.Leader != 0 && replicas.Has(status.Leader) && !c.heedsComplaintLocked(from, status.Term) {
+		if status.Leader != 0 && replicas.Has(status.Leader) && !c.heedsComplaintLocked(from, status.Term) && !said.Cut.Has(status.Leader) {
 			replicas &^= shardapi.Only(status.Leader)
 		}
 		n.Unreached(consensus.Set(replicas))

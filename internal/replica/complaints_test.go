@@ -20,8 +20,8 @@ func (s *testShard) idleRouter(to *topology.Replica) *link.Conn {
 	return conn
 }
 
-func TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint(t *testing.T) {
-	t.Parallel()
+// timeToMove has one router of 32 complain of the leader, and returns how long that takes to hand over.
+func timeToMove(t *testing.T, complaint func(leader shardapi.Unreached) shardapi.Complaint) time.Duration {
 	s := startShard(t, 1<<30)
 	var complainer []*link.Conn
 	for _, r := range s.replicas() {
@@ -35,7 +35,7 @@ func TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint(t *testing.T) {
 		leader := s.leader()
 		for i, r := range s.replicas() {
 			if r != leader {
-				complainer[i].Send(shardapi.FrameUnreached, shardapi.Only(leader.RaftID).Append)
+				complainer[i].Send(shardapi.FrameUnreached, complaint(shardapi.Only(leader.RaftID)).Append)
 			}
 		}
 		return slices.ContainsFunc(s.replicas(), func(r *topology.Replica) bool {
@@ -43,7 +43,23 @@ func TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint(t *testing.T) {
 			return said
 		})
 	})
-	if took := time.Since(began); took < 1400*time.Millisecond {
+	return time.Since(began)
+}
+
+func TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint(t *testing.T) {
+	t.Parallel()
+	took := timeToMove(t, func(leader shardapi.Unreached) shardapi.Complaint { return shardapi.Complaint{Unreached: leader} })
+	if took < 1400*time.Millisecond {
 		t.Errorf("the leader moved after %v, before TCP has sent a lost packet three more times", took)
+	}
+}
+
+func TestOneRouterAmongManyMovesTheLeaderAtOnceIfItIsCutOff(t *testing.T) {
+	t.Parallel()
+	took := timeToMove(t, func(leader shardapi.Unreached) shardapi.Complaint {
+		return shardapi.Complaint{Unreached: leader, Cut: leader}
+	})
+	if took >= 1400*time.Millisecond {
+		t.Errorf("the leader moved only after %v, as for lost packets", took)
 	}
 }

@@ -5,6 +5,17 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/version"
+)
+
+const (
+	// A flood fills its share in a few seconds. It may take spare memory for this much, so that a watch outlasts
+	// its router's restart. Any longer would rule out lean snapshots.
+	floodHistoryAge = leanHistoryAge * 4 / 5
+	// Whatever makes this much history in that time is a flood.
+	floodHistoryBytes = calmLogBytes * int64(floodHistoryAge/time.Second)
+
+	leastHistoryAge = 2 * time.Second
 )
 
 // A shortage is what history is compacted for, if not for its age.
@@ -17,7 +28,7 @@ const (
 
 // A compactionPlan is the compaction that is due, if any.
 type compactionPlan struct {
-	due       atomic.Pointer[dueCompaction]
+	due       atomic.Pointer[state.OwnCompaction]
 	keepUntil atomic.Int64 // the time until which a late watcher needs history
 }
 
@@ -30,18 +41,13 @@ func (c *core) keepHistory() {
 	}
 }
 
-type dueCompaction struct {
-	revision int64
-	forDisk  bool // so the history can still be served from memory
-}
-
-// take returns 0 if none is due, or if it has been taken.
-func (p *compactionPlan) take() (revision int64, forDisk bool) {
+// take returns a revision of 0 if none is due, or if it has been taken.
+func (p *compactionPlan) take() state.OwnCompaction {
 	due := p.due.Swap(nil)
-	if due == nil || due.revision == 0 {
-		return 0, false
+	if due == nil || due.Revision == 0 {
+		return state.OwnCompaction{}
 	}
-	return due.revision, due.forDisk
+	return *due
 }
 
 // planCompaction notes how far history should be compacted, in case this replica leads, and bounds what it has not saved.
@@ -57,16 +63,41 @@ func (a *applier) planCompaction() {
 	if a.stripe != nil {
 		plan = &a.stripe.compactTo
 	}
-	age, bytes, short := a.historyLimits(store)
-	due := dueCompaction{revision: store.CompactionDue(age, bytes)}
-	if due.revision > store.CompactionDue(a.self.Shard.HistoryAge, 0) {
-		forLists := short == ofDisk && a.self.Shard.Class.Policy().HistoryTakesSpare
-		// A flood's history is cut so that its snapshots can be lean. Keeping more takes fresh memory, which slows it, and so waits for a need.
-		forWatcher := int64(now) < a.compactTo.keepUntil.Load()
-		due.forDisk = forLists || forWatcher
-		a.noteCut(short, due.forDisk, store.Stats())
+	due, cutFor := a.compactionDue(store, now)
+	if cutFor != "" {
+		a.noteCut(cutFor, due.ForDisk && due.InMemory == 0, store.Stats())
 	}
 	plan.due.Store(&due)
+}
+
+// compactionDue also returns the shortage, if any, that brings the compaction forward.
+func (c *core) compactionDue(store *state.Store, now time.Duration) (due state.OwnCompaction, cutFor shortage) {
+	age, bytes, short := c.historyLimits(store)
+	forLists := short == ofDisk && c.self.Shard.Class.Policy().HistoryTakesSpare
+	// To keep more of a flood's history takes fresh memory, which slows it, and so waits for a need.
+	forWatcher := int64(now) < c.compactTo.keepUntil.Load()
+	due.ForDisk = forLists || forWatcher
+	if saved := c.floodsSavedBytes(store); short == ofMemory && !forWatcher && 0 < saved && saved < bytes {
+		due.ForDisk, due.InMemory, bytes = true, bytes, saved
+	}
+	due.Revision = store.CompactionDue(age, bytes)
+	if due.Revision <= store.CompactionDue(c.self.Shard.HistoryAge, 0) {
+		return state.OwnCompaction{Revision: due.Revision}, ""
+	}
+	return due, short
+}
+
+// floodsSavedBytes returns how much history a flood's snapshots should hold, or 0 if there is no such limit. They are saved every few
+// seconds, to bound a replay, and would else be nine tenths history. See journal/a-floods-history-stays-in-memory.md.
+//
+// Stripes save far less often, and a restart in their ordering group would cost all of them what they have not saved. New stripes copy only what is saved.
+func (c *core) floodsSavedBytes(store *state.Store) int64 {
+	stats := store.Stats()
+	if !c.self.Shard.Class.Policy().Floods || stats.Version < version.UnsavedHistory || stats.Edition.Stripes+stats.Planned.Stripes > 0 ||
+		store.RetiredIn(floodHistoryAge) < floodHistoryBytes {
+		return 0
+	}
+	return max(floodHistoryBytes, store.RetiredIn(leastHistoryAge), stats.LiveBytes/2)
 }
 
 // historyMemory returns the bytes that history may take of memory, or 0 if it need not be limited.
@@ -76,9 +107,6 @@ func (c *core) historyMemory(store *state.Store, takesSpare bool) (bytes int64) 
 	}
 	const (
 		freedWithin = 6 // seconds, from a write to the end of its compaction's grace
-		// A flood fills its share in a few seconds. It may take spare memory for this much, so that a watch outlasts
-		// its router's restart. Any longer would rule out lean snapshots.
-		floodHistoryAge = leanHistoryAge * 4 / 5
 		// Short of a flood it may take it for the five minutes that Kubernetes' clients count on. A compaction for size leaves seven eighths.
 		calmHistoryAge = 6 * time.Minute
 	)
@@ -86,7 +114,7 @@ func (c *core) historyMemory(store *state.Store, takesSpare bool) (bytes int64) 
 	bytes = c.Share().HistoryBytes
 	if spare := max(0, c.Share().BudgetBytes-stats.Used()); takesSpare {
 		bytes += spare
-	} else if latest := store.RetiredIn(floodHistoryAge); latest < calmLogBytes*int64(floodHistoryAge/time.Second) {
+	} else if latest := store.RetiredIn(floodHistoryAge); latest < floodHistoryBytes {
 		bytes = min(bytes+spare, max(bytes, store.RetiredIn(calmHistoryAge)))
 	} else if c.self.Shard.Class.Policy().Floods {
 		bytes = min(bytes+spare, max(bytes, latest))
@@ -97,13 +125,12 @@ func (c *core) historyMemory(store *state.Store, takesSpare bool) (bytes int64) 
 
 // historyLimits returns the age and size past which history should be compacted, and what sets them.
 func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64, short shortage) {
-	const leastAge = 2 * time.Second
 	age, bytes = c.self.Shard.HistoryAge, c.historyMemory(store, c.self.Shard.Class.Policy().HistoryTakesSpare)
 	switch disk := c.account.disks.shard(); {
 	case !disk.tight():
 		return age, bytes, ofMemory
-	case disk.history <= store.RetiredIn(2*leastAge) || disk.exhausted() || store.Orders():
-		return max(min(age, store.Stats().HistoryAge*3/4), leastAge), bytes, ofDisk // so that the next snapshot can do without it
+	case disk.history <= store.RetiredIn(2*leastHistoryAge) || disk.exhausted() || store.Orders():
+		return max(min(age, store.Stats().HistoryAge*3/4), leastHistoryAge), bytes, ofDisk // so that the next snapshot can do without it
 	case disk.history < bytes:
 		return age, disk.history, ofDisk
 	}

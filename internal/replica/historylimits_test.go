@@ -29,15 +29,13 @@ func TestHistoryLastsFiveMinutesWhileThereIsRoom(t *testing.T) {
 		store := state.New()
 		for now := time.Second; now <= c.run; now += time.Second {
 			commands := put.Append(nil)
-			age, bytes, _ := leader.historyLimits(store)
-			if revision := store.CompactionDue(age, bytes); revision != 0 {
-				compact := shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
-				commands = compact.Append(commands)
+			if due, _ := leader.compactionDue(store, now); due.Revision != 0 {
+				commands = shardapi.Command{Op: shardapi.OpCompact, Body: due.Body()}.Append(commands)
 			}
 			if err := store.Apply(state.EncodeEntry(now, commands), nil); err != nil {
 				t.Fatal(err)
 			}
-			if age := store.Stats().HistoryAge; age < min(c.least, now-time.Second) || age > c.most {
+			if age := store.Stats().ServedAge; age < min(c.least, now-time.Second) || age > c.most {
 				t.Errorf("%+v: after %v the history is %v long", c, now, age)
 				break
 			}

@@ -25,13 +25,17 @@ func (c *core) slownessLocked(n *consensus.Node) consensus.Slowness {
 	if n.Idle() {
 		return 0
 	}
-	return slownessOf(cpuload.RoomNow(), c.self.Shard.Class.Policy().Protected)
+	return slownessOf(cpuload.RoomNow(), c.self.Shard.Class.Policy().Protected, c.self.Shard.Whole != nil)
 }
 
 // slownessOf leaves other processes out for a protected shard, which has the first call on its machine's cores.
-func slownessOf(room cpuload.Room, protected bool) consensus.Slowness {
+func slownessOf(room cpuload.Room, protected, stripe bool) consensus.Slowness {
 	// A leader leaves a taken machine, but not for a busy one.
 	const taken, busy = 50, consensus.SlowMachine - 2
+	if stripe {
+		// Its peers' machines lead other stripes, so it would get only half of one. That pays only if over half of this one is withheld.
+		room.Withheld /= 2
+	}
 	withheld := max(consensus.Slowness(100*room.Withheld), 1)
 	switch {
 	case !room.Known:

@@ -47,7 +47,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return p.storeStats().Used() })
 	gauge("unpacked_bytes", "What used_bytes would be if no value were packed, as under encryption.", func() int64 { return p.storeStats().Unpacked() })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().AllHistoryBytes() })
-	gauge("history_seconds", "The age of the oldest revision that is not compacted.", func() int64 { return int64(p.storeStats().HistoryAge.Seconds()) })
+	gauge("history_seconds", "The age of the oldest revision that can be read.", func() int64 { return int64(p.storeStats().ServedAge.Seconds()) })
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.Share().BudgetBytes })
 	gauge("disk_rate_bytes_per_second", "The rate to which writes to this disk are held for a critical log, or 0 if it has none.", diskRate)
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })

@@ -5,9 +5,9 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
-	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // proposals drives a replica's Proposer. The core's lock guards all but wake.
@@ -43,6 +43,7 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 	if from.Dozes.Load() {
 		from.queueBeacon(c.beaconLocked(c.now()))
 	}
+	received.SettlesFailedSwaps = c.stripe == nil && from.conn.Version >= version.KeyReads && c.settlesByKey()
 	c.proposer.Enqueue(&from.Router, received, c.now())
 	c.wakeProposerLocked()
 }
@@ -144,9 +145,8 @@ func (c *core) ownCommandLocked() shardapi.Command {
 	if c.store.Load().Stats().Sealed {
 		return shardapi.Command{Op: shardapi.OpLiftSeals}
 	}
-	revision, forDisk := c.compactTo.take()
-	if revision != 0 && !c.role.suspended {
-		return shardapi.Command{Op: shardapi.OpCompact, Body: state.CompactionBody(revision, forDisk)}
+	if due := c.compactTo.take(); due.Revision != 0 && !c.role.suspended {
+		return shardapi.Command{Op: shardapi.OpCompact, Body: due.Body()}
 	}
 	if command := c.sweeper.unsent.Swap(nil); command != nil {
 		return *command

@@ -26,7 +26,7 @@ const (
 	longestShortening = 2 * time.Minute
 )
 
-// A replay is the work of running the log from the newest snapshot on, by the time that it took the applier.
+// A replay is the work of running the log from the newest snapshot on, by the CPU time that it took the applier.
 type replay struct {
 	applying atomic.Int64 // in all
 	covered  atomic.Int64 // as it was at that snapshot

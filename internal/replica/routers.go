@@ -47,7 +47,9 @@ func (c *core) serveRouter(conn *link.Conn, cl *claim) {
 	large := &largeAnswers{conn: conn, waiting: newMailbox[shardapi.WriteAnswer]()}
 	go large.send(ctx)
 
-	r := &router{Router: proposer.Router{Conn: conn, SendLarge: large.put}, conn: conn, claim: cl}
+	failedSwaps := newMailbox[*proposer.FailedSwap]()
+	r := &router{Router: proposer.Router{Conn: conn, SendLarge: large.put, Reread: failedSwaps.put}, conn: conn, claim: cl}
+	go c.answerFailedSwaps(ctx, r, failedSwaps)
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)

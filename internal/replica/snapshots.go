@@ -173,9 +173,13 @@ func slowToReplay(sizes wal.Sizes, leastBytes int64) bool {
 
 // diskAllowance is the size that the files may reach before a snapshot is due.
 func (s *saver) diskAllowance() int64 {
-	stats := s.store.Load().Stats()
+	store := s.store.Load()
+	stats, unsaved := store.Stats(), int64(0)
+	if s.self.Shard.Class.Policy().Floods && stats.UnsavedBytes > 0 { // its snapshots are small, but that is no reason for more of them
+		unsaved = min(stats.UnsavedBytes, store.RetiredIn(floodHistoryAge))
+	}
 	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
-	allowance := spareLogBytes + s.wholeBytes() + max(0, stats.HistoryBytes-stats.LiveBytes)
+	allowance := spareLogBytes + s.wholeBytes() + unsaved + max(0, stats.HistoryBytes+unsaved-stats.LiveBytes)
 	return s.stagger(allowance)
 }
 

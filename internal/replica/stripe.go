@@ -245,7 +245,8 @@ func (s *stripe) reportLoop() {
 		if _, mirrors := p.Mirror(); mirrors || !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact, report.CompactForDisk = s.compactTo.take()
+		due := s.compactTo.take()
+		report.Compact, report.CompactForDisk = due.Revision, due.ForDisk
 		report.Dozes = s.doze.on.Load()
 		report.NoResourcePrefix = s.prefixKeys.absent(s.store.Load(), &report, s.now())
 		if all := s.lookout.everywhere.Load(); all != nil && all.Epoch == report.Epoch {

@@ -43,7 +43,7 @@ func conflictOf(request, reply []byte) (c conflict, ok bool) {
 // confirm answers a failed swap with its conflict, unless the key has changed again.
 func (w *write) confirm(c conflict) {
 	w.readThen(shardapi.OpReadTxn, c.unchanged, func(reply shardapi.Reply) {
-		if !succeeded(reply.Body) {
+		if !etcdwire.Succeeded(reply.Body) {
 			w.read(shardapi.OpReadTxn, etcdwire.WithoutSuccess(w.Body))
 			return
 		}

@@ -45,7 +45,7 @@ func newFakeRouter(t *testing.T, fake func(shard string) fakeShard) *router {
 		r.shards[of] = &shard{
 			Shard: of, router: r, client: f, meter: s.meter, readers: s.readers, gets: s.gets, promptGets: s.promptGets, txnReads: s.txnReads,
 			renewals: s.renewals, getWays: s.newGetWays(f, s.KeyGroups()),
-			lists: s.lists, listTries: s.listTries, pageReads: s.pageReads, flowPages: s.flowPages,
+			lists: s.lists, listTries: s.listTries, pageTurns: s.pageTurns,
 		}
 	}
 	return r

@@ -40,8 +40,7 @@ func (q *query) serveList(call *rpc.Call) {
 }
 
 func (s *shard) listWouldWait(q *query) bool {
-	ofFlow := s.pageTurnsOf(q.ticket.Flow)
-	return len(ofFlow) == cap(ofFlow) || len(s.pageReads) == cap(s.pageReads) || s.lists.Full()
+	return s.pageTurns.wouldWait(q.ticket.Flow) || s.lists.Full()
 }
 
 // readIfNarrow reports false for a wide range, and also for any error, which the list's own read will meet again.

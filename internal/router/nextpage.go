@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -113,9 +114,7 @@ func ownRoom(ticket admission.Ticket) room {
 
 func (q *query) takeEarly(ctx context.Context, e *earlyPage, room *room) (_ collected, ok bool, _ error) {
 	defer e.cancel()
-	counting := q.op
-	counting.CountOnly = true
-	now := q.shard.readPage(ctx, q.ticket, shardclient.Read{Op: shardapi.OpRange, Body: etcdwire.EncodeRange(counting), Linearizable: !q.op.Serializable})
+	now := q.readCount(ctx)
 	if now.err != nil {
 		return collected{}, false, now.err
 	}
@@ -129,6 +128,26 @@ func (q *query) takeEarly(ctx context.Context, e *earlyPage, room *room) (_ coll
 	}
 	e.revision, room.buffers = now.revision, append(room.buffers, e.room.buffers...)
 	return e.collected, true, nil
+}
+
+// readCount reads the query's count alone. Its revision has been read before, so stripes can be asked while the ordering group is.
+func (q *query) readCount(ctx context.Context) page {
+	counting := q.op
+	counting.CountOnly = true
+	read := shardclient.Read{Op: shardapi.OpRange, Body: etcdwire.EncodeRange(counting), Linearizable: !q.op.Serializable}
+	if read.Linearizable && stripes.Count(q.shard.client) > 0 {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		counted, s, ticket := make(chan page, 1), q.shard, q.ticket
+		pinned := shardclient.Read{Op: read.Op, Body: read.Body, MinRevision: q.op.Revision}
+		go func() { counted <- s.readPage(ctx, ticket, pinned) }()
+		if now, readable := stripes.CheckRevision(ctx, s.client, q.op.Revision); readable {
+			p := <-counted
+			p.revision = now.Revision
+			return p
+		}
+	}
+	return q.shard.readPage(ctx, q.ticket, read)
 }
 
 // after returns the query with which kube-apiserver goes on from a page.

@@ -77,6 +77,19 @@ func TestARouterThatGetsEveryOtherPageReadsThoseEarly(t *testing.T) {
 	})
 }
 
+func TestAnEarlyPagesCallAsksItsStripesAndTheirOrderAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newPagedList(t, listBytes)
+		l.orderTrip = listTrip
+		l.deal(3)
+		for number := range 5 {
+			if trips, err := l.page(number); err != nil || (trips == 1) != (number > leastForeseen) {
+				t.Errorf("page %d took %d round trips: %v", number, trips, err)
+			}
+		}
+	})
+}
+
 func TestAnEarlyPageIsNotServedOnceItsRevisionIsCompacted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newPagedList(t, listBytes)

@@ -16,8 +16,8 @@ func TestALaterPageIsRefusedInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		s := &shard{pageReads: make(chan struct{})} // no turn ever comes
-		s.flowPages[0] = make(chan struct{}, 1)
+		s := &shard{pageTurns: newPageTurns(2)}
+		must(t, s.pageTurns.all.Acquire(t.Context(), 2*shardapi.PageBytes)) // so no turn ever comes
 		if reply, _ := s.ask(ctx, 0, shardclient.Read{Op: shardapi.OpRangeMore, Bulk: true}); reply.Code != shardapi.Refused {
 			t.Errorf("without a turn it got code %d", reply.Code)
 		}

@@ -108,13 +108,14 @@ func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
 
 func TestOnlyAListThatHasNotBegunIsRefusedForWantOfATurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &shard{pageReads: make(chan struct{})} // no turn ever comes
-		s.flowPages[0] = make(chan struct{}, 1)
+		s := &shard{pageTurns: newPageTurns(2)}
+		must(t, s.pageTurns.all.Acquire(t.Context(), 2*shardapi.PageBytes)) // so no turn ever comes
 		for op, refused := range map[shardapi.Op]bool{shardapi.OpRange: true, shardapi.OpRangeMore: false, shardapi.OpRangeAhead: false} {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			reply, _ := s.ask(ctx, 0, shardclient.Read{Op: op, Bulk: true})
-			if (reply.Code == shardapi.Refused && reply.RetryAfter > 0) != refused || (ctx.Err() == nil) != refused || len(s.flowPages[0]) > 0 {
-				t.Errorf("op %d got %+v, with its context at %v and %d turns kept", op, reply, ctx.Err(), len(s.flowPages[0]))
+			kept := !s.pageTurns.of(0).TryAcquire(shardapi.PageBytes)
+			if s.pageTurns.of(0).Release(shardapi.PageBytes); (reply.Code == shardapi.Refused && reply.RetryAfter > 0) != refused || (ctx.Err() == nil) != refused || kept {
+				t.Errorf("op %d got %+v, with its context at %v and its flow's turn kept: %v", op, reply, ctx.Err(), kept)
 			}
 			cancel()
 		}

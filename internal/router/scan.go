@@ -63,6 +63,7 @@ type page struct {
 	err      error
 
 	dictionaries packing.Set // of its values that are still packed
+	linkBytes    int
 }
 
 func (s *shard) readPage(ctx context.Context, t admission.Ticket, read shardclient.Read) page {
@@ -89,6 +90,8 @@ type cursor struct {
 
 	packed       bool        // its pages' values are left for the caller to unpack
 	dictionaries packing.Set // of the last page
+	linkBytes    int         // of the last page, if it has a stripe
+	likelyBytes  int         // of its next pages on the link, or 0
 
 	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
 	cuts []shardapi.Cut
@@ -102,8 +105,12 @@ func (c *cursor) read(ctx context.Context, read shardclient.Read) page {
 	if c.packed {
 		read.PackedWith = &dictionaries
 	}
+	var linkBytes int
+	if c.stripe.Of > 0 {
+		read.LinkBytes = &linkBytes
+	}
 	p := c.shard.readPage(ctx, c.ticket, read)
-	p.dictionaries = dictionaries
+	p.dictionaries, p.linkBytes = dictionaries, linkBytes
 	return p
 }
 
@@ -116,7 +123,7 @@ func (c *cursor) request(skip int) shardclient.Read {
 	for _, cut := range c.cuts[:skip] {
 		movePast(&op, cut)
 	}
-	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk, Stripe: c.stripe}
+	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk, Stripe: c.stripe, LikelyBytes: c.likelyBytes}
 	switch {
 	case !c.begun:
 		read.Op = shardapi.OpRange
@@ -179,7 +186,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 			c.op.Revision = p.revision
 		}
 	}
-	c.begun, c.pinned, c.items, c.dictionaries = true, true, p.Items, p.dictionaries
+	c.begun, c.pinned, c.items, c.dictionaries, c.linkBytes = true, true, p.Items, p.dictionaries, p.linkBytes
 	c.sum.more, c.sum.done = p.More, len(p.Next) == 0
 	movePast(&c.op, shardapi.Cut{Items: p.Items, Next: bytes.Clone(p.Next)})
 	if len(c.cuts) > 0 && c.cuts[0].Items == p.Items && bytes.Equal(c.cuts[0].Next, p.Next) {

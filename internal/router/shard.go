@@ -33,8 +33,7 @@ const writeReplyBytes = 256 << 20
 // mostPageWait is how long a list that has begun waits for a later page's turn or memory. Refusing that wastes the earlier pages.
 const mostPageWait = 2 * time.Minute
 
-// maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
-// One flow may have only half, so that another's page does not wait behind all of its lists.
+// maxPageReads sizes a shard's pageTurns.
 const maxPageReads, rationedPageReads = 32, 4
 
 // maxGets bounds a shard's small reads in flight, which its connections carry in order of arrival.
@@ -63,8 +62,7 @@ type shard struct {
 	groups    map[string]*shardclient.Client // the Raft groups behind client, by name
 	hub       *fanout.Hub
 	meter     *traffic.Meter
-	pageReads chan struct{}      // a token for each in flight
-	flowPages [256]chan struct{} // the same for each flow, by its hash
+	pageTurns *pageTurns
 	lists     *readroom.Pool
 	nextPages nextPages
 	listTries *readroom.Pool // counts the lists that are being tried as small reads
@@ -92,9 +90,9 @@ type shard struct {
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
 	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans)}
-	turns := maxGets
-	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads, turns = make(chan struct{}, rationedPageReads), rationedGets
+	pages, turns := maxPageReads, maxGets
+	if of.Class.Policy().RationsWork {
+		pages, turns = rationedPageReads, rationedGets
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
 	for _, kind := range []*getTurns{&s.gets, &s.promptGets, &s.txnReads} {
@@ -102,10 +100,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	s.nextPages = nextPages{byRequest: map[string]*nextPage{}, spareBytes: int(r.historyBytes)}
-	s.writeReplies, s.listTries = readroom.NewPool(writeReplyBytes), readroom.NewPool(cap(s.pageReads))
-	for i := range s.flowPages {
-		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
-	}
+	s.writeReplies, s.listTries, s.pageTurns = readroom.NewPool(writeReplyBytes), readroom.NewPool(pages), newPageTurns(pages)
 	s.groups = map[string]*shardclient.Client{}
 	options := shardclient.Options{Cluster: r.cluster, Shard: of, Tenure: r.tenure, Trust: store, Stamps: r.stamps, OwnBytes: r.historyBytes / 4}
 	place := slices.Index(r.cluster.RoutersOf(of), r.self)
@@ -199,17 +194,14 @@ func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.R
 		if read.Op == shardapi.OpRange || read.Op == shardapi.OpReadTxn {
 			patience = admission.MaxWait
 		}
-		tooLong := time.After(patience)
-		for _, tokens := range []chan struct{}{s.pageTurnsOf(flow), s.pageReads} {
-			select {
-			case tokens <- struct{}{}:
-				defer func() { <-tokens }()
-			case <-tooLong:
-				return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}, nil
-			case <-ctx.Done():
-				return shardapi.Reply{Code: shardapi.Unknown}, nil
-			}
+		patient, cancel := context.WithTimeout(ctx, patience)
+		endTurn, err := s.pageTurns.take(patient, flow, read.LikelyBytes)
+		if cancel(); err != nil && ctx.Err() == nil {
+			return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}, nil
+		} else if err != nil {
+			return shardapi.Reply{Code: shardapi.Unknown}, nil
 		}
+		defer endTurn()
 	}
 	reply, buffer := s.client.Borrow(ctx, read)
 	if reply.Code == shardapi.FutureRevision && !read.Linearizable {
@@ -217,10 +209,6 @@ func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.R
 		return s.client.Borrow(ctx, read)
 	}
 	return reply, buffer
-}
-
-func (s *shard) pageTurnsOf(flow admission.Flow) chan struct{} {
-	return s.flowPages[int(flow)&(len(s.flowPages)-1)]
 }
 
 // housekeeping is the ticket of a write that Keyspace makes for itself.

@@ -15,6 +15,7 @@ import (
 )
 
 // stripesAheadBytes is how much a list asks of all stripes at once. It holds as much again that it has yet to merge, at most.
+// One with a limit will hold all its pages anyway. It counts them as they are on the link, and so takes up to four times as many keys in a round trip.
 const stripesAheadBytes = 12 << 20
 
 // A stripedScan pages through a range of a striped shard, in key order and at one revision.
@@ -60,7 +61,7 @@ func (s *stripedScan) readAhead(ctx context.Context, pass *readroom.Pass) bool {
 	}
 	for _, h := range slices.Concat(s.spent, s.heads) {
 		if h.wanted > 0 {
-			h.readPagesAhead(ctx, pass, stripesAheadBytes/s.stripes/s.readBytes(), s.readBytes())
+			h.readPagesAhead(ctx, pass, stripesAheadBytes/s.stripes/min(s.readBytes(), pageTurnBytes(h.likelyBytes)), s.readBytes())
 		}
 	}
 	return pass.TryGrow(shardapi.PageBytes)
@@ -212,6 +213,9 @@ func (s *stripedScan) turnPage(ctx context.Context, h *stripeHead) (err error) {
 		return nil
 	}
 	h.size, h.wanted, s.itemBytes = len(h.rest), h.wanted-h.items, len(h.rest)/int(h.items)
+	if s.whole.op.Limit > 0 && !h.sum.done && h.shard.ration == nil {
+		h.likelyBytes = h.linkBytes
+	}
 	if !h.sum.more {
 		return nil
 	}

@@ -31,6 +31,7 @@ type listedStripe struct {
 	kvs        []etcdwire.KeyValue
 	sent       *atomic.Int64
 	compacted  *atomic.Bool
+	foretells  bool
 }
 
 func (s *listedStripe) View() shardclient.View { return s.view }
@@ -51,6 +52,7 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 	if s.compacted.Load() {
 		return shardapi.Reply{Code: shardapi.Compacted}, nil
 	}
+	plainBytes, linkBytes := 0, 0
 	for _, kv := range s.kvs[first:] {
 		if op.CountOnly {
 			break
@@ -60,28 +62,49 @@ func (s *listedStripe) Borrow(_ context.Context, q shardclient.Read) (shardapi.R
 		}
 		if page.More = page.Items == op.Limit; page.More {
 			break
-		} else if page.Items > 0 && len(page.KVs)+kv.FieldSize() > shardapi.PageBytes {
-			page.Next = kv.Key
+		} else if plainBytes += kv.FieldSize(); page.Items > 0 && plainBytes > shardapi.PageBytes {
+			if page.Next = kv.Key; s.foretells && q.Op != shardapi.OpRangeMore {
+				page.Ahead = cutsOf(s.kvs[first+int(page.Items) : min(first+int(op.Limit), len(s.kvs))])
+			}
 			break
 		}
-		if q.PackedWith != nil && s.packedWith != nil {
-			*q.PackedWith = packing.Set{s.packedWith}
-			kv.Value, kv.Packed = s.packedWith.Pack(nil, kv.Key, kv.Value)
+		sent := kv
+		if s.packedWith != nil {
+			sent.Value, sent.Packed = s.packedWith.Pack(nil, kv.Key, kv.Value)
+		}
+		if linkBytes += sent.FieldSize(); q.PackedWith != nil && s.packedWith != nil {
+			*q.PackedWith, kv = packing.Set{s.packedWith}, sent
 		}
 		page.KVs, page.Items = kv.Append(page.KVs, 2), page.Items+1
 	}
-	s.sent.Add(int64(len(page.KVs)))
+	if s.sent.Add(int64(len(page.KVs))); q.LinkBytes != nil {
+		*q.LinkBytes = linkBytes
+	}
 	body, buffer := link.Room(len(page.KVs) + 64)
 	return shardapi.Reply{Revision: op.Revision, Body: page.Append(body)}, buffer
 }
 
-// A listedOrder gives its frontier at once. Only the stripes' round trips are counted.
+// cutsOf returns where the pages of some key-values end, but for the last.
+func cutsOf(kvs []etcdwire.KeyValue) (cuts []shardapi.Cut) {
+	items, size := int64(0), 0
+	for _, kv := range kvs {
+		if size += kv.FieldSize(); items > 0 && size > shardapi.PageBytes {
+			cuts, items, size = append(cuts, shardapi.Cut{Items: items, Next: kv.Key}), 0, kv.FieldSize()
+		}
+		items++
+	}
+	return cuts
+}
+
+// A listedOrder gives its frontier at once, unless it has a trip.
 type listedOrder struct {
 	listedStripe
 	count int
+	trip  time.Duration
 }
 
 func (o *listedOrder) Read(context.Context, shardclient.Read) shardapi.Reply {
+	time.Sleep(o.trip)
 	f := shardapi.Frontier{Revision: 2, Last: make([]int64, o.count), Terms: make([]uint64, o.count)}
 	return shardapi.Reply{Revision: f.Revision, Body: f.Append(nil)}
 }
@@ -91,14 +114,16 @@ type stripedList struct {
 	kvs       []etcdwire.KeyValue
 	shard     *shard
 	packs     bool   // each stripe has a dictionary of its own
+	foretells bool   // where its next pages end
+	early     bool   // its pages are read early
 	term      uint64 // of the stripes. The frontier speaks for them only if it is 0
+	orderTrip time.Duration
 	sent      atomic.Int64
 	compacted atomic.Bool
 }
 
 func newStripedList(t *testing.T, keys int, size func() int) *stripedList {
-	l := &stripedList{T: t, shard: &shard{pageReads: make(chan struct{}, maxPageReads)}}
-	l.shard.flowPages[0] = make(chan struct{}, maxPageReads/2)
+	l := &stripedList{T: t, shard: &shard{pageTurns: newPageTurns(maxPageReads)}}
 	filler := make([]byte, 2<<20)
 	for i := range keys {
 		l.kvs = append(l.kvs, etcdwire.KeyValue{Key: fmt.Appendf(nil, "key-%06d", i), Mod: 2, Value: filler[:size()]})
@@ -111,21 +136,21 @@ func (l *stripedList) deal(count int) {
 	synctest.Wait()
 	groups := make([]stripes.Shard, count)
 	for number := range groups {
-		groups[number] = &listedStripe{view: shardclient.View{Leader: 1, Term: l.term}, sent: &l.sent, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
+		groups[number] = &listedStripe{view: shardclient.View{Leader: 1, Term: l.term}, sent: &l.sent, foretells: l.foretells, compacted: &l.compacted, kvs: slices.DeleteFunc(slices.Clone(l.kvs), func(kv etcdwire.KeyValue) bool { return topology.StripeOf(kv.Key, count) != number })}
 	}
 	for _, group := range groups {
 		if stripe := group.(*listedStripe); l.packs {
 			stripe.packedWith = packing.Learn([]packing.Sample{{Value: stripe.kvs[0].Value}, {Value: stripe.kvs[1].Value}, {Value: stripe.kvs[2].Value}})
 		}
 	}
-	l.shard.client = stripes.New(&listedOrder{count: count}, groups, func(time.Duration) time.Duration { return 0 })
+	l.shard.client = stripes.New(&listedOrder{count: count, trip: l.orderTrip}, groups, func(time.Duration) time.Duration { return 0 })
 	l.Cleanup(l.shard.client.Close)
 }
 
 // list returns the bytes that it listed, and the round trips that it took.
 func (l *stripedList) list(limit, roomBytes int, between func()) (bytesListed int, trips int) {
 	defer time.Sleep(time.Second)
-	q := &query{claim: claim{shard: l.shard}, op: etcdwire.Op{Key: []byte("key"), End: []byte{0}, Revision: 2, Limit: int64(limit)}}
+	q := &query{claim: claim{shard: l.shard}, op: etcdwire.Op{Key: []byte("key"), End: []byte{0}, Revision: 2, Limit: int64(limit)}, pinned: l.early}
 	pass := readroom.NewPool(roomBytes).Empty(q.ticket)
 	scan, began := q.scan(&room{pass: pass}), time.Now()
 	wanted := l.kvs
@@ -193,4 +218,20 @@ func TestAListOfStripesReadsAheadAndLittleTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALargePageOfPackedValuesTakesFewRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newStripedList(t, 11_000, func() int { return 0 })
+		for i := range l.kvs {
+			l.kvs[i].Value = bytes.Repeat(l.kvs[i].Key, 1000)
+		}
+		l.packs, l.foretells = true, true
+		l.deal(5)
+		for _, l.early = range []bool{false, true} {
+			if listed, trips := l.list(10_000, listBytes, func() {}); trips > 5 {
+				t.Errorf("%d bytes took %d round trips. Early: %v", listed, trips, l.early)
+			}
+		}
+	})
 }

@@ -13,7 +13,7 @@ import (
 
 // What a Txn reads must settle the writes that were given up before it began, as a Get does. Its place in the log does not:
 // such a write may still follow it. So a Txn that reads is answered by a linearizable read, or runs after one.
-// A swap pays for that only when it fails.
+// A swap pays for that only when it fails, and on a shard without stripes the leader has then mostly read already: see session.Write.Settled.
 
 // readThenSend runs the Txn after a read.
 func (w *write) readThenSend() {
@@ -50,7 +50,7 @@ func (w *write) failAgain(firstReply []byte) {
 func (w *write) read(op shardapi.Op, body []byte) {
 	w.readThen(op, body, func(reply shardapi.Reply) {
 		w.claim.reading = etcdwire.NeverReads
-		if op == shardapi.OpReadTxn && !succeeded(reply.Body) && len(reply.Body) <= freeReplyBytes {
+		if op == shardapi.OpReadTxn && !etcdwire.Succeeded(reply.Body) && len(reply.Body) <= freeReplyBytes {
 			w.Done(reply)
 		} else {
 			w.send(w.Op, w.Body)

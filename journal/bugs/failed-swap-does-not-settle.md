@@ -17,6 +17,8 @@ If the compares hold by then, it runs again, now after a read. Any other Txn tha
 | The leader raises its stamp when a swap has failed | Too late: the put may already be in the log behind it. Not built |
 | **The router reads.** Kept | No change of protocol, and a swap that succeeds pays nothing |
 
+[Later](a-contended-swap-on-a-slow-network.md) the leader came to do that read itself, on shards without stripes. The third row was too quick: the leader can wait for the put behind the swap.
+
 **Tests.** `TestWhatATxnReadsSettlesAPutThatWasJustGivenUp` failed before for all five kinds of Txn. The fault tests' checker now counts a failed swap as a read.
 A marked test at the router, which showed the late send but ran no swap, is gone: such a send is allowed until a read comes.
 

@@ -28,6 +28,44 @@ Complaints about other replicas count at once, since they only choose the succes
 We came on that while tracing the slowest lists. No move can help such a router, and each follower can tell, since it loses packets to that router itself.
 So a follower that has lost one in the last 10 s waits the whole 1.5 s. Two runs then had 3 and 4 moves, and no client lost its connection.
 
-**Cost.** Where one machine of many is cut off from the leader alone, its writes wait up to 1.85 s, and not 0.35. A gateway turns to other machines' routers after 100 ms.
+**That weakened a promise.** Where one machine of many was cut off from the leader alone, its writes waited up to 1.85 s, where the last release promised 0.35.
 
-**Tests.** `TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint` and `TestOnlyAComplaintThatAMoveWouldCureCountsAtOnce`. No test loses real packets and counts moves.
+## Knocks
+
+One silent connection cannot tell a cut from loss within 350 ms, since TCP makes only two tries in that time. So the router makes more tries itself.
+With each of its four roll calls it opens three bare TCP connections to the leader. If none has opened, its complaint says that the path is cut, and counts at once. Any other complaint must last, as above.
+The first table rejects dialing again for two reasons. That a dial can be lost is cured by nine, which all fail once in 10,000 times if a fifth of the packets are lost each way. The other reason stands.
+
+| Option | Verdict |
+|---|---|
+| More packets on the same connection | After a timeout TCP sends nothing new until the old packet has arrived |
+| Believe at once a router that has lost no packet lately | On a network that always loses 0.5%, no cut would be believed. Not built |
+| Whole handshakes, with a large frame each way | It would also find a path that loses only large packets. But a starved leader is overdue at all its routers at once, and would then get twelve TLS handshakes from each. Not built |
+| **Bare connections** | Built. The leader's kernel answers, however busy its process is |
+
+Three replicas and 28 routers ran on two machines, of which one was cut from the leader by a firewall. One router there was writing. Its slowest write took this long, in ms:
+
+| | |
+|---|---|
+| fa530fa4, on busy cores | 1,309, 1,369 |
+| With knocks, on the same cores | 400, 376 |
+| With knocks, nine cuts on quiet cores | 346 to 376 |
+
+The first of three cuts in each of those two busy runs delayed nothing and moved nobody. We suppose that the leader had just moved by itself, and the later runs waited 4 s for that.
+
+Moves in 20 s of 1,000 renewals a second, while one of the two machines loses incoming packets:
+
+| | 28 routers, 5% | Four routers, 20% |
+|---|---|---|
+| f84e26c8 | 2 | 13 |
+| fa530fa4 | 0 | 0 or 1, in seven runs |
+| With knocks | 0 | 0 or 1, in ten runs |
+
+At 20% a sick router sent its clients away in six of those ten runs, and in one of the seven. That looked like a regression. But three of the six ran on another machine, with no control.
+Side by side it was two runs of six against one of six, and the code that decides it does not look at knocks. It is not explained further.
+
+**What is still weaker than f84e26c8.** A path that opens new connections and stalls the old one is just what loss looks like for the first 1.4 s. So it waits up to 1.5 s longer, for one router among many or one that has lost packets.
+That is a path that loses only large packets, or a stalled proxy. We chose that over 13 moves in 20 s.
+
+**Tests.** `TestOneRouterAmongManyMovesTheLeaderOnlyByALastingComplaint` and `TestOnlyAComplaintThatAMoveWouldCureCountsAtOnce`.
+For knocks, `TestTheFirstComplaintTellsACutFromLostPackets` and `TestOneRouterAmongManyMovesTheLeaderAtOnceIfItIsCutOff`. No test loses real packets and counts moves.

@@ -69,6 +69,13 @@ func Of(method, path, query string) Call {
 	return call
 }
 
+// Proxied reports whether the apiserver passes a request on to a pod, Service or node, whose answer it may then be.
+func Proxied(uri string) bool {
+	path, _, _ := strings.Cut(uri, "?")
+	t := parse(path)
+	return t.verb == "proxy" || t.subresource == "proxy"
+}
+
 // A target is the parts of a path: /apis/GROUP/VERSION[/VERB][/namespaces/NAMESPACE]/RESOURCE[/NAME[/SUBRESOURCE]].
 type target struct{ group, verb, namespace, resource, name, subresource string }
 

@@ -43,10 +43,10 @@ type Mover struct {
 func (m *Mover) Restart() { m.unevenSince = time.Time{} }
 
 // Round returns the indexes of the callers to send away now, given all that the gateway has.
-func (m *Mover) Round(now time.Time, callers []Caller, fits int, others []Load) (chosen []int) {
+func (m *Mover) Round(now time.Time, callers []Caller, own Load, others []Load) (chosen []int) {
 	underWay := m.followDepartures(now, callers)
 	// The others' loads are up to a round old. If the gateway compared its newest with those, a crowd that comes evenly would look like its own excess.
-	own := Load{Connections: min(len(callers), m.lastCallers), Fits: fits}
+	own.Connections = min(len(callers), m.lastCallers)
 	m.lastCallers = len(callers)
 	count, even := excess(own, others, underWay)
 	if even {

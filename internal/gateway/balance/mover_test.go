@@ -2,6 +2,7 @@ package balance
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -21,10 +22,14 @@ type site struct {
 
 type modelGateway struct {
 	Mover
-	callers []Caller
-	fits    int
-	told    Load
-	phase   time.Duration
+	relief Relief
+	// strain is nil for a gateway that never has any.
+	strain           func(callers int) float64
+	queued, declines bool
+	callers          []Caller
+	fits             int
+	told             Load
+	phase            time.Duration
 }
 
 type returning struct {
@@ -46,7 +51,7 @@ func newSite(seed uint64, balancer string, callers ...int) *site {
 		g.told, s.gateways = Load{Connections: count, Fits: g.fits}, append(s.gateways, g)
 	}
 	s.choose = map[string]func(int) int{
-		"fewest": func(int) int { return slices.Index(s.counts(), slices.Min(s.counts())) },
+		"fewest": func(int) int { return s.fewest() },
 		"random": func(int) int { return s.dice.IntN(len(s.gateways)) },
 		"none":   func(from int) int { return from },
 	}[balancer]
@@ -58,6 +63,17 @@ func (s *site) counts() (counts []int) {
 		counts = append(counts, len(g.callers))
 	}
 	return counts
+}
+
+// fewest returns the emptiest gateway that does not decline.
+func (s *site) fewest() int {
+	counts := s.counts()
+	for i, g := range s.gateways {
+		if g.declines {
+			counts[i] = math.MaxInt
+		}
+	}
+	return slices.Index(counts, slices.Min(counts))
 }
 
 func (s *site) even() bool { return 5*slices.Min(s.counts()) >= 4*slices.Max(s.counts()) }
@@ -83,7 +99,10 @@ func (s *site) run(long time.Duration) {
 
 func (s *site) round(at int) {
 	g := s.gateways[at]
-	g.told = Load{Connections: len(g.callers), Fits: g.fits}
+	if g.strain != nil {
+		g.relief.Note(g.strain(len(g.callers)), g.queued)
+	}
+	g.told = g.relief.Describe(s.now, Load{Connections: len(g.callers), Fits: g.fits})
 	var others []Load
 	for _, other := range s.gateways {
 		if other != g {
@@ -91,11 +110,13 @@ func (s *site) round(at int) {
 		}
 	}
 	s.dice.Shuffle(len(g.callers), func(a, b int) { g.callers[a], g.callers[b] = g.callers[b], g.callers[a] })
-	for _, i := range slices.Backward(g.Round(s.now, g.callers, g.fits, others)) {
+	for _, i := range slices.Backward(g.Round(s.now, g.callers, g.told, others)) {
 		s.returning = append(s.returning, returning{g.callers[i].Account, at, s.now.Add(step + time.Duration(s.dice.Int64N(int64(time.Second))))})
 		g.callers = slices.Delete(g.callers, i, i+1)
 		s.moves++
 	}
+	g.relief.Round(s.now, g.told, others)
+	g.declines = Declines(g.relief.Describe(s.now, g.told), others)
 }
 
 func TestARestartedGatewayHasItsShareWithinAMinute(t *testing.T) {

@@ -29,6 +29,8 @@ const (
 	headerTimeout   = 30 * time.Second
 	mostHeaderBytes = 64 << 10
 	acceptRest      = 50 * time.Millisecond
+	// Handshakes are a crowd when they have over one in so many of the connections.
+	crowdPart = 16
 	// unsentBytes bounds the events and lists that wait in a node's socket, before the answer to its Lease.
 	unsentBytes = 32 << 10
 
@@ -63,6 +65,7 @@ type Server struct {
 
 	peers       sync.Map // a set of *Peer
 	connections atomic.Int64
+	greeting    atomic.Int64 // those of them whose handshakes are not over
 }
 
 // Serve takes connections from a TCP listener until Shutdown, and keeps its loops until ctx ends.
@@ -102,13 +105,25 @@ func (s *Server) accept() {
 		case err != nil:
 			s.Log.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptRest)
-		case s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.DropOldest():
+		case !s.makeRoom():
 			_ = conn.Close() // nothing was written
 		default:
 			s.connections.Add(1)
+			s.greeting.Add(1)
 			go s.greet(conn)
 		}
 	}
+}
+
+// makeRoom waits while a crowd's handshakes take the places, since those soon end. The rest of the crowd then waits in the kernel.
+// A node whose dials were closed would make all 50 again each second. See journal/reconnecting-nodes.md.
+func (s *Server) makeRoom() (hasRoom bool) {
+	for s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.DropOldest() {
+		if s.greeting.Load() <= int64(s.MostConnections/crowdPart) || !pause.For(s.leaving, time.Millisecond) {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *Server) greet(tcp net.Conn) {
@@ -125,7 +140,9 @@ func (s *Server) greet(tcp net.Conn) {
 		s.connections.Add(-1)
 	})}
 	conn := tls.Server(peer.socket, s.tls)
-	if s.identify(peer, conn) != nil {
+	err := s.identify(peer, conn)
+	s.greeting.Add(-1)
+	if err != nil {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this
 		return
 	}
@@ -211,6 +228,9 @@ func (s *Server) Movable() (peers []*Peer) {
 
 // Connections returns how many are open.
 func (s *Server) Connections() int64 { return s.connections.Load() }
+
+// Kept leaves out the connections whose handshakes wait to begin, since those give way to new ones. In a crowd nearly all of them are spare.
+func (s *Server) Kept() int64 { return max(s.Connections()-int64(s.places.Waiting()), 0) }
 
 // Shutdown takes no more connections, tells callers to go elsewhere, and lets their requests finish until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) {

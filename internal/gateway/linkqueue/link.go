@@ -11,6 +11,7 @@ package linkqueue
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -31,6 +32,8 @@ var weights = [...]int64{bulk: 2, events: 1}
 // A Link is safe for concurrent use.
 type Link struct {
 	bulkTurn sync.Mutex // held by the one writer of bulk that looks at the link
+	// tight is false while the window has room and nothing waits, so that asking for room then takes no lock.
+	tight atomic.Bool
 
 	mu     sync.Mutex
 	window window
@@ -48,17 +51,25 @@ func New() *Link {
 	return &Link{window: window{size: firstWindow}, held: heldAnswers{inNamespace: map[string]int{}}}
 }
 
+func (l *Link) unlock() {
+	tight := l.waiting != [2]int{} || l.window.seemsFull()
+	if tight != l.tight.Load() {
+		l.tight.Store(tight)
+	}
+	l.mu.Unlock()
+}
+
 // SentUrgently counts an answer that has not waited, such as a Lease's. Its acknowledgement shows that the link is moving.
 func (l *Link) SentUrgently(to Socket, bytes int) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	l.window.wrote(time.Now(), to, int64(bytes), true)
 }
 
 // SentBulk counts a write of bulk.
 func (l *Link) SentBulk(to Socket, bytes int) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	l.countLocked(bulk, to, bytes)
 }
 
@@ -72,12 +83,12 @@ func (l *Link) AwaitRoomForBulk(bytes int) {
 	}
 	l.mu.Lock()
 	l.addWaitingLocked(bulk, 1)
-	l.mu.Unlock()
+	l.unlock()
 
 	l.bulkTurn.Lock()
 	defer l.bulkTurn.Unlock()
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	for !l.admitsLocked(bulk) {
 		l.sleepLocked()
 	}
@@ -89,22 +100,25 @@ func (l *Link) AwaitRoomForBulk(bytes int) {
 func (l *Link) HasRoomForEvent() bool { return l.hasRoom(events) }
 
 func (l *Link) hasRoom(c class) bool {
+	if !l.tight.Load() {
+		return true
+	}
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	return l.waiting[c] == 0 && l.admitsLocked(c)
 }
 
 // SentEvent counts the answer to an Event.
 func (l *Link) SentEvent(to Socket, bytes int) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	l.countLocked(events, to, bytes)
 }
 
 // Hold calls send, on another goroutine, when the link has room for the answer to an Event in a namespace, or after longestHold. send must not wait, and must call SentEvent.
 func (l *Link) Hold(namespace string, send func()) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	l.held.push(heldAnswer{namespace, time.Now(), send})
 	l.addWaitingLocked(events, 1)
 	if l.waiting[events] == 1 {
@@ -115,14 +129,14 @@ func (l *Link) Hold(namespace string, send func()) {
 // sendHeld returns when no answer is held. One counts as waiting until it has been sent, so only one call runs at a time.
 func (l *Link) sendHeld() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	for l.waiting[events] > 0 {
 		if !l.held.isOverdue(time.Now()) && !l.admitsLocked(events) {
 			l.sleepLocked()
 			continue
 		}
 		send := l.held.pop()
-		l.mu.Unlock()
+		l.unlock()
 		send()
 		l.mu.Lock()
 		l.addWaitingLocked(events, -1)
@@ -131,7 +145,7 @@ func (l *Link) sendHeld() {
 
 // sleepLocked lets go of the lock meanwhile.
 func (l *Link) sleepLocked() {
-	l.mu.Unlock()
+	l.unlock()
 	time.Sleep(waitStep)
 	l.mu.Lock()
 }
@@ -172,7 +186,7 @@ type Stats struct {
 // Stats describes the link.
 func (l *Link) Stats() Stats {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	defer l.unlock()
 	stats := Stats{l.waiting[events], l.busy, l.window.size}
 	if l.waiting != [2]int{} {
 		stats.Busy += time.Since(l.busySince)

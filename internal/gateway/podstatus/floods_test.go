@@ -170,3 +170,38 @@ func TestASlowAndUnevenStoreLeavesTheAPIServersBusy(t *testing.T) {
 		}
 	})
 }
+
+// The apiservers can answer 570 statuses a second, and their caches take in 100.
+func TestAFloodDoesNotOutrunTheCaches(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		play := func(follows bool) (m *model, pods []*modelPod, worst time.Duration) {
+			m = newModel(seed, modelNodes, 4*modelCores)
+			m.cacheCost = 10 * time.Millisecond
+			if follows {
+				m.followCacheLag()
+			}
+			m.live()
+			for i := range badPods {
+				pods = append(pods, m.nodes[i%modelNodes].add("shop", "bad", unready))
+				pods[i].crashEvery(crashPeriod)
+			}
+			m.run(30 * time.Second)
+			m.every(100*time.Millisecond, func() { worst = max(worst, m.cacheLag()) })
+			m.run(time.Minute)
+			return m, pods, worst
+		}
+		_, _, blindLag := play(false)
+		m, pods, lag := play(true)
+		stored := 0
+		for _, p := range pods {
+			stored += p.patches
+			p.stopChanging()
+		}
+		right := m.runUntilStored(pods)
+		t.Logf("the caches were up to %v behind, and %v with no ceiling. %d crashes were stored a second, others' p99 was %v, and all were right %v after the flood",
+			lag, blindLag, stored/90, m.p99("apps"), right)
+		if lag > 5*time.Second || blindLag < time.Minute || stored/90 < 50 || m.p99("apps") > time.Second || right > time.Minute {
+			t.Error("that is too late or too wasteful, or the model cannot outrun its caches")
+		}
+	})
+}

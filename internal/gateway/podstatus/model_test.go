@@ -24,6 +24,9 @@ type model struct {
 	hung      string // a namespace whose webhook hangs
 	nodes     []*modelNode
 
+	cacheCost time.Duration // of each stored status, at the apiservers' caches
+	cacheFree time.Duration // when they will have taken in all that is stored
+
 	delays  map[string][]time.Duration // by namespace, from each change until it or a later one is stored
 	refused map[string]int
 }
@@ -112,6 +115,21 @@ func (m *model) work(cost time.Duration, then func()) {
 	core := slices.Index(m.cores, slices.Min(m.cores))
 	m.cores[core], m.worked = max(m.cores[core], m.now)+cost, m.worked+cost
 	m.after(m.cores[core]-m.now+m.storeTime/2+m.upTo(m.storeTime), then)
+}
+
+func (m *model) cacheLag() time.Duration { return max(m.cacheFree-m.now, 0) }
+
+// followCacheLag does what the gateway's loop does.
+func (m *model) followCacheLag() {
+	m.after(500*time.Millisecond, func() {
+		lag, wanted := min(m.cacheLag(), LateCache), m.turns.WantsCacheLag(m.clock())
+		m.after(lag, func() {
+			if wanted {
+				m.turns.CacheLags(m.clock(), lag)
+			}
+			m.followCacheLag()
+		})
+	})
 }
 
 func (m *model) p99(namespace string) time.Duration {
@@ -206,6 +224,7 @@ func (n *modelNode) send(p *modelPod, next func()) {
 	patched := func() {
 		p.stored = sent
 		p.patches++
+		n.cacheFree = max(n.cacheFree, n.now) + n.cacheCost
 		if sent == stopped {
 			n.get(p, func() { n.call(func() { n.work(deleteCost, done) }) }, next)
 		} else {

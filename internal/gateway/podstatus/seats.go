@@ -26,7 +26,7 @@ const (
 	// A status that does not wait has between a least part of the seats and all, and half once its pod has had no turn for halfShareAfter.
 	// So the last free seats go to the pods that have waited longest, and not to the nodes that try most often.
 	leastPart, halfShareAfter = 0.25, 10 * time.Second
-	// It has none while others are put off, until its pod has had no turn for this long.
+	// It has none while others are put off or the caches are behind, until its pod has had no turn for this long.
 	yieldsFor = time.Minute
 )
 
@@ -72,6 +72,7 @@ const (
 // So one flow alone gets what the Pacer allows, and another that comes finds as many free. The lock of Turns guards them.
 type seats struct {
 	pacer     *gate.Pacer
+	ceiling   ceiling
 	shares    map[flow]*share
 	seated    int
 	overdueIn map[uint64]int // by namespace
@@ -95,6 +96,8 @@ func (s *seats) shareOf(f flow) *share {
 	}
 	return s.shares[f]
 }
+
+func (s *seats) most(now time.Time) int { return s.ceiling.limit(now, s.pacer.Seats(now)) }
 
 // load is how full the seats are for a status, in the Pacer's seats.
 func (s *seats) load(seat *Seat, own *share) float64 {
@@ -122,11 +125,11 @@ func (s *seats) sparesNode(now time.Time, seat *Seat) bool {
 // takeSpare seats a status that must not wait, or refuses it. Its pod has had no turn for the given time. Its verdict is then due.
 func (s *seats) takeSpare(now time.Time, seat *Seat, unserved time.Duration) {
 	s.due = append(s.due, seat)
-	if unserved < yieldsFor && now.Sub(s.putOff) < floodLasts || s.sparesNode(now, seat) {
+	if unserved < yieldsFor && (now.Sub(s.putOff) < floodLasts || s.ceiling.cachesBehind(now)) || s.sparesNode(now, seat) {
 		return
 	}
 	part := max(float64(unserved)/float64(unserved+halfShareAfter), leastPart)
-	if s.load(seat, s.shareOf(seat.flow)) >= part*float64(s.pacer.Seats(now)) {
+	if s.load(seat, s.shareOf(seat.flow)) >= part*float64(s.most(now)) {
 		s.foundNone(now)
 		return
 	}
@@ -135,7 +138,7 @@ func (s *seats) takeSpare(now time.Time, seat *Seat, unserved time.Duration) {
 
 // request seats a status, refuses it or queues it. Its verdict is due in the first two cases.
 func (s *seats) request(now time.Time, seat *Seat) {
-	own, most := s.shareOf(seat.flow), s.pacer.Seats(now)
+	own, most := s.shareOf(seat.flow), s.most(now)
 	if s.sparesNode(now, seat) {
 		s.due, s.putOff = append(s.due, seat), now
 		return
@@ -167,6 +170,7 @@ func (s *seats) take(now time.Time, seat *Seat) {
 	s.shareOf(seat.flow).seated++
 	s.seated++
 	s.pacer.InUse(s.seated)
+	s.ceiling.inUse(s.seated)
 }
 
 // release does nothing for a seat that is not held.
@@ -186,7 +190,7 @@ func (s *seats) release(seat *Seat) {
 func (s *seats) fill(now time.Time) {
 	for {
 		var next *Seat
-		least := float64(s.pacer.Seats(now))
+		least := float64(s.most(now))
 		for _, seat := range s.queue {
 			load := s.load(seat, seat.waitsIn)
 			if load < least {

@@ -49,6 +49,7 @@ type Turns struct {
 	pods             map[uint64]record
 	sent             recent[flow]
 	seats            seats
+	flooded          time.Time // when a status last needed a seat
 	swept, sweptPods time.Time
 }
 
@@ -101,6 +102,7 @@ func (t *Turns) Get(now time.Time, pod Pod, connection int64, queued int, verdic
 		verdict(nil, true)
 		return
 	}
+	t.flooded = now
 	seat := &Seat{pod: pod, flow: flow{pod.workload, stage}, verdict: verdict}
 	if stage == crashing || first {
 		t.seats.takeSpare(now, seat, now.Sub(r.waitsSince))
@@ -208,7 +210,7 @@ func (t *Turns) Tick(now time.Time) {
 func (t *Turns) Stats(now time.Time) gate.Stats {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return gate.Stats{Seats: t.seats.pacer.Seats(now), Seated: t.seats.seated, Waiting: len(t.seats.queue)}
+	return gate.Stats{Seats: t.seats.most(now), Seated: t.seats.seated, Waiting: len(t.seats.queue)}
 }
 
 func (t *Turns) keep(now time.Time, pod Pod, r record) {

@@ -1,14 +1,10 @@
 package poll
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 func progressOf(file int) (Progress, bool) {
-	info, err := unix.GetsockoptTCPInfo(file, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
+	info, ok := tcpInfo(file)
+	if !ok {
 		return Progress{}, false
 	}
 	inFlight := max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)

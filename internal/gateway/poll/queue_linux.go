@@ -40,9 +40,9 @@ func (q *queue) remove(file int) {
 
 // ready returns a list that the next call overwrites.
 func (q *queue) ready() []int {
-	n, _ := unix.EpollWait(q.file, q.events[:], 0) // only a signal makes it fail
+	n := readyNow(q.file, q.events[:])
 	for i := range n {
 		q.files[i] = int(q.events[i].Fd)
 	}
-	return q.files[:max(n, 0)]
+	return q.files[:n]
 }

@@ -74,9 +74,13 @@ func (f *Feed) Continue(c Caller, after uint64) bool {
 	return f.serve(c, after, nil, nil)
 }
 
-// Resume is Continue for a watch that has had nothing yet, and that is Gzipped. It sends the head with which the apiserver has accepted it.
+// Resume is Continue for a watch that has had nothing yet. It sends the head with which the apiserver has accepted it.
 func (f *Feed) Resume(c Caller, head []h2.Field) bool {
-	if !f.serve(c, c.Read.Version, headWithEncoding(head, "gzip"), nil) {
+	contentEncoding := ""
+	if c.Read.gzip {
+		contentEncoding = "gzip"
+	}
+	if !f.serve(c, c.Read.Version, headWithEncoding(head, contentEncoding), nil) {
 		return false
 	}
 	c.Stream.Flush()
@@ -281,7 +285,7 @@ func (a *Answer) takeNext() (found bool) {
 		if a.feed.large {
 			a.rest = oneForm(frame, a.gzipped)
 		}
-	case a.bookmarkDue && isRecent(&a.feed.currentAt, bookmarkLag):
+	case a.bookmarkDue && a.feed.isCurrent(bookmarkLag):
 		a.rest, a.bookmarkDue = a.feed.bookmark(reached), false
 		if a.gzipped {
 			a.rest = forOne.appendMember(nil, a.rest)

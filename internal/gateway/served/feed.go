@@ -36,13 +36,17 @@ type Feed struct {
 
 	// openAt is when an upstream watch was last seen to be open, and currentAt when that also had an apiserver that showed signs of life.
 	openAt, currentAt atomic.Pointer[time.Time]
-	snapshots         [forms]snapshots
+	// doubtedSince is nil unless the last proof has failed.
+	doubtedSince atomic.Pointer[time.Time]
+	snapshots    [forms]snapshots
+	forbidden    atomic.Bool // the gateway's user has been refused the resource, and no round has gone well since
 
-	mu      sync.Mutex
-	log     *watchlog.Log // or nil
-	gap     *gap          // or nil. The log goes on from its end
-	counted int64         // the log's bytes, as the server and the room know them
-	edition int64         // rises with each event, and each new log
+	mu        sync.Mutex
+	log       *watchlog.Log // or nil
+	gap       *gap          // or nil. The log goes on from its end
+	counted   int64         // the log's bytes, as the server and the room know them
+	edition   int64         // rises with each event, and each new log
+	gathering bool          // see gather.go
 }
 
 func startFeed(s *Server, key feedKey) *Feed {
@@ -69,8 +73,11 @@ func isRecent(at *atomic.Pointer[time.Time], within time.Duration) bool {
 
 func markNow(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
 
-func (f *Feed) isOpen() bool    { return isRecent(&f.openAt, lately) }
-func (f *Feed) isCurrent() bool { return isRecent(&f.currentAt, lately) }
+func (f *Feed) isOpen() bool { return isRecent(&f.openAt, lately) }
+
+func (f *Feed) isCurrent(within time.Duration) bool {
+	return isRecent(&f.currentAt, within) && f.doubtedSince.Load() == nil
+}
 
 // tend keeps the log within its limits, ends the watches while the feed is silent, and returns when nobody wants the feed.
 func (f *Feed) tend(ctx context.Context) {
@@ -83,6 +90,9 @@ func (f *Feed) tend(ctx context.Context) {
 		}
 		if readers > 0 && !isRecent(&f.currentAt, longestSilence) {
 			f.server.Log.Warn("ending the watches that the gateway serves of a resource, since no apiserver has served it for a minute", "resource", f.name)
+			f.log.Dismiss()
+		} else if readers > 0 && f.doubtedTooLong() {
+			f.server.Log.Warn("ending the watches that the gateway serves of a resource, since no apiserver has shown for five minutes that its cache is current", "resource", f.name)
 			f.log.Dismiss()
 		}
 		f.mu.Unlock()
@@ -155,6 +165,7 @@ func (f *Feed) record(event watchstream.Event, frame []byte) error {
 		return errDisordered
 	}
 	f.edition++
+	f.gatherLocked()
 	f.trimLocked()
 	return nil
 }
@@ -163,7 +174,7 @@ func (f *Feed) record(event watchstream.Event, frame []byte) error {
 func (f *Feed) currentEdition() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if !f.isCurrent() {
+	if !f.isCurrent(lately) {
 		return 0
 	}
 	return f.edition

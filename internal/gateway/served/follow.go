@@ -45,20 +45,21 @@ type follower struct {
 	feed      *Feed
 	expired   []*upstream.Server // that cannot go on from expiredAt
 	expiredAt uint64
+	failed    failedProofs
 	restarts  int       // of the log, since a round last went well
 	began     time.Time // the log
-	reported  bool      // that the feed is broken
 }
 
 func (w *follower) run(ctx context.Context) {
 	length := briefRound
+	w.failed = failedProofs{}
 	for rest := time.Duration(0); ctx.Err() == nil && pause.For(ctx, rest); {
 		err := w.round(ctx, length)
 		length = briefRound
 		switch {
 		case err == nil:
 			length, rest, w.expired, w.restarts = usualRound, 0, nil, 0
-		case errors.Is(err, errServerSwap), errors.Is(err, errExpired) && w.restarts < mostRestarts:
+		case errors.Is(err, errServerSwap), errors.Is(err, errUnproven), errors.Is(err, errExpired) && w.restarts < mostRestarts:
 			rest = 0
 		case errors.Is(err, errWentBack), errors.Is(err, errDisordered), errors.Is(err, errSilent):
 			w.dropLog(err)
@@ -86,11 +87,9 @@ func (w *follower) longestRest() time.Duration {
 func (w *follower) report(err error) {
 	refusal, refused := errors.AsType[*upstream.StatusError](err)
 	switch {
-	case refused && refusal.Code == http.StatusForbidden && !w.reported:
-		w.reported = true
+	case refused && refusal.Code == http.StatusForbidden && !w.feed.forbidden.Swap(true):
 		w.feed.server.Log.Warn("forwarding watches that the gateway could serve itself. That needs the roles in gateway-direct-rbac.yaml", "resource", w.feed.name, "error", err)
-	case err == nil && w.reported:
-		w.reported = false
+	case err == nil && w.feed.forbidden.Swap(false):
 		w.feed.server.Log.Info("serving watches again", "resource", w.feed.name)
 	}
 }
@@ -132,7 +131,7 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 	case len(able) == 0:
 		return w.passExpiry(ctx, servers[rand.N(len(servers))], from)
 	}
-	server := able[rand.N(len(able))]
+	server := w.failed.choose(able)
 	if !hasLog {
 		var err error
 		server, from, err = w.feed.longestHistory(ctx, servers, w.restarts)
@@ -143,7 +142,10 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 		w.began = time.Now()
 		w.restarts++
 	}
-	err := w.watch(ctx, server, servers, from, length)
+	err := w.watch(ctx, server, servers, from, length, len(able) == 1)
+	if errors.Is(err, errUnproven) {
+		w.failed[server] = time.Now()
+	}
 	if errors.Is(err, errExpired) {
 		w.expired, w.expiredAt = append(w.expired, server), from
 	}
@@ -171,7 +173,7 @@ func (w *follower) passExpiry(ctx context.Context, server *upstream.Server, reac
 	return err
 }
 
-func (w *follower) watch(ctx context.Context, server *upstream.Server, servers []*upstream.Server, from uint64, length time.Duration) error {
+func (w *follower) watch(ctx context.Context, server *upstream.Server, servers []*upstream.Server, from uint64, length time.Duration, alone bool) error {
 	f := w.feed
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -182,13 +184,7 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 	defer deadline.Stop()
 	var opened atomic.Bool
 	helpers.Go(func() { end(w.supervise(ctx, server, servers, &opened)) })
-	helpers.Go(func() {
-		// A consistent read also brings the apiserver's cache to the store's version, which the round's bookmark then has.
-		current, err := f.storeVersion(ctx, server)
-		if err == nil && current < from {
-			end(errWentBack)
-		}
-	})
+	helpers.Go(func() { end(f.prove(ctx, server, from, alone)) })
 	headCame := func() {
 		opened.Store(true)
 		deadline.Reset(length + askTimeout)

@@ -4,9 +4,11 @@
 // Only once the apiserver has accepted it is it handed to this package, and ended there.
 //
 //	read.go      which requests can be served
-//	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go and gap.go
+//	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go, gap.go and proof.go
 //	snapshot.go  one list that many callers share, as snapshots.go arranges
 //	answer.go    one caller's place in those, to which sender.go gives turns as the link allows, and which gzip.go may compress
+//	change.go    word of a change to an object whose watch has yet to be accepted
+//	replay.go    how to ask about a resumed watch without making an apiserver look through its history
 package served
 
 import (
@@ -93,8 +95,8 @@ func (s *Server) countSnapshot(bytes int64) (fits bool) {
 
 // Stats describes a server at one moment.
 type Stats struct {
-	// Feeds are those that follow an apiserver, and BrokenFeeds those that are wanted and do not.
-	Feeds, BrokenFeeds int
+	// Feeds are those that follow an apiserver, and the rest are wanted and do not. ForbiddenFeeds lack a role, and BrokenFeeds have some other trouble.
+	Feeds, ForbiddenFeeds, BrokenFeeds int
 	// Watches are open.
 	Watches int64
 	// Lists counts those that were answered from a snapshot, with the watches that began with one. SlowWatches counts those that were ended for falling behind.
@@ -107,9 +109,12 @@ func (s *Server) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.feeds {
-		if f.isOpen() {
+		switch {
+		case f.isOpen():
 			stats.Feeds++
-		} else {
+		case f.forbidden.Load():
+			stats.ForbiddenFeeds++
+		default:
 			stats.BrokenFeeds++
 		}
 	}

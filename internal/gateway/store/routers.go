@@ -65,7 +65,7 @@ func (r *router) call(ctx context.Context, conn *rpc.Conn, method string, reques
 			conn.Cancel(id)
 		}
 	}
-	stillWanted := context.AfterFunc(ctx, cancel)
+	stillWanted := afterEnd(ctx, cancel)
 	r.Add()
 	id.Store(conn.Begin(method, request, Timeout, func(reply []byte, failure *status.Status) {
 		if !stillWanted() && failure.Code() == codes.Canceled {
@@ -86,6 +86,14 @@ func (r *router) call(ctx context.Context, conn *rpc.Conn, method string, reques
 	} else if ctx.Err() != nil { // perhaps before the ID was known
 		cancel()
 	}
+}
+
+// afterEnd is context.AfterFunc, which would make a context of its own even for one that has the method.
+func afterEnd(ctx context.Context, f func()) (stop func() bool) {
+	if own, ok := ctx.(interface{ AfterFunc(func()) func() bool }); ok {
+		return own.AfterFunc(f)
+	}
+	return context.AfterFunc(ctx, f)
 }
 
 // test keeps a router owing one answer in place of the calls that were canceled. Otherwise a frozen one would look idle.

@@ -86,7 +86,7 @@ func (p *prober) report(err error) {
 	case text == p.reported:
 	case err == nil:
 		p.log.Info("the apiserver is ready")
-	case errors.Is(err, errBusy):
+	case errors.Is(err, errBusy), errors.Is(err, errLate):
 		p.log.Warn("the apiserver is busy", "error", err)
 	default:
 		p.log.Warn("the apiserver is not ready", "error", err)
@@ -102,6 +102,9 @@ func (p *prober) probe(ctx context.Context) error {
 	} else {
 		p.server.start.noteFailure(err)
 		p.server.troubledAt.Store(new(time.Now()))
+	}
+	if health >= storeInDoubt && p.server.late.Load() {
+		health, err = lateCache, errLate
 	}
 	if p.server.health.Swap(health) != health {
 		p.checked = nil

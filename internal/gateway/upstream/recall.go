@@ -19,7 +19,7 @@ type recall struct {
 	mu     sync.Mutex
 	next   context.Context // or nil
 	cancel context.CancelFunc
-	due    time.Time // or zero. Only keep uses it
+	since  time.Time // when the cause began, or zero. Only keep uses it
 }
 
 func (r *recall) add(cancel func()) (over func() bool) {
@@ -35,16 +35,16 @@ func (r *recall) add(cancel func()) (over func() bool) {
 func (r *recall) keep(cause bool, after time.Duration) {
 	switch now := time.Now(); {
 	case !cause:
-		r.due = time.Time{}
-	case r.due.IsZero():
-		r.due = now.Add(after)
-	case now.After(r.due):
+		r.since = time.Time{}
+	case r.since.IsZero():
+		r.since = now
+	case now.Sub(r.since) > after:
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.next != nil {
 			r.cancel()
 		}
-		r.next, r.due = nil, time.Time{}
+		r.next, r.since = nil, time.Time{}
 	}
 }
 
@@ -57,6 +57,9 @@ func (s *Set) keepRecalling(ctx context.Context) {
 				})
 				if apicall.Kind(kind) == apicall.Lease && server.health.Load() == silent && server.owed[kind].SilentFor(probeTimeout) {
 					after = 0 // it has frozen, and a kubelet repeats a renewal as soon as it has failed
+				}
+				if apicall.Kind(kind) == apicall.Watch && server.health.Load() == lateCache {
+					after = s.podChurn.lateRecall(time.Now(), after)
 				}
 				server.recalls[kind].keep(cause, after)
 			}

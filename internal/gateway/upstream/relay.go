@@ -197,7 +197,7 @@ func (r *relayReceiver) ended() {
 
 func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 	r.settle()
-	r.doubted = status == http.StatusForbidden && r.doubtsRefusal()
+	r.doubted = status == http.StatusForbidden && !apicall.Proxied(r.uri) && r.doubtsRefusal()
 	if r.doubted {
 		r.Received(nil, last)
 		return

@@ -22,6 +22,7 @@ import (
 const (
 	silent int32 = iota
 	unready
+	lateCache    // it is ready, but its cache of pods is behind the others'
 	storeInDoubt // it is ready, but for its checks of the store or of a KMS
 	ready
 )
@@ -44,6 +45,7 @@ type Server struct {
 
 	transports  atomic.Pointer[transports]
 	health      atomic.Int32
+	late        atomic.Bool                           // which the next probe enters in its health
 	believes    atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
 	owed        [apicall.Kinds]debt.Debt              // requests whose answers have not begun
 	recalls     [apicall.Kinds]recall
@@ -61,7 +63,7 @@ type failedDial struct {
 
 // Ready reports whether the apiserver is ready, and believes the gateway. A fault of one shard or of a KMS does not count: it fails
 // every apiserver's checks at once, and must not make all gateways unready or stop their direct writes to the other shards.
-func (s *Server) Ready() bool { return s.health.Load() >= storeInDoubt && s.believes.Load() != nil }
+func (s *Server) Ready() bool { return s.health.Load() >= lateCache && s.believes.Load() != nil }
 
 // Health is higher for an apiserver that passes more of its checks.
 func (s *Server) Health() int32 { return s.health.Load() }
@@ -93,7 +95,7 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	}
 	starting := s.start.underWay()
 	response, err := s.transports.Load().of(r, kind, caller).RoundTrip(r.WithContext(ctx))
-	if err == nil && response.StatusCode == http.StatusForbidden && (starting || s.start.underWay()) {
+	if err == nil && response.StatusCode == http.StatusForbidden && (starting || s.start.underWay()) && !apicall.Proxied(r.URL.Path) {
 		return nil, errors.Join(errStarting, response.Body.Close())
 	}
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols { // whose connection net/http has let go of

@@ -13,6 +13,7 @@ import (
 const longestStart = time.Minute
 
 // errStarting stands for a 403 that may be untrue. Nothing is applied before one, so even a write may go to another apiserver.
+// That is not known of a proxied request's 403, which is always passed on.
 var errStarting = fmt.Errorf("%w: the apiserver has just started, and may have yet to read its roles", ErrUnsent)
 
 // A start is the time in which an apiserver listens, but forbids all that a role or a pod would allow, since it has read none yet.

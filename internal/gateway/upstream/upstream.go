@@ -35,6 +35,7 @@ type Set struct {
 	loops      loops
 	resuming   resume.Queue
 	podSources podSources
+	podChurn   churn
 }
 
 // loops read the answers to Relays. Each kind has its own, so that no burst of others delays that of a Lease.
@@ -107,6 +108,7 @@ func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
 	all.Wait()
 	go s.keepRecalling(ctx)
 	go s.keepWatchesEven(ctx)
+	go s.keepFindingLate(ctx)
 }
 
 // Ready reports whether there is an apiserver that is ready for every request.

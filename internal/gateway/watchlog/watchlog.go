@@ -21,6 +21,8 @@ type Log struct {
 	frameless      int      // how many of the first changes no longer have frames
 	bytes          int64
 	readers        int
+	// While the log gathers, it wakes its readers only for each gatherBytes of frames. It has gathered so many since it last did.
+	gatherBytes, gathered int
 }
 
 // A topic is the events that one reader gets: those of one object in a log by name, and otherwise all.
@@ -65,7 +67,7 @@ func (l *Log) Readers() int { return l.readers }
 // Advance says that no event up to a version is still to come.
 func (l *Log) Advance(version uint64) { l.version = max(l.version, version) }
 
-// Append adds an event, and wakes its readers. It copies the frame if it keeps it. It reports false, and adds nothing, if the event is older than the log's version.
+// Append adds an event, and wakes its readers, unless the log gathers. It copies the frame if it keeps it. It reports false, and adds nothing, if the event is older than the log's version.
 func (l *Log) Append(now time.Time, name string, version uint64, data []byte) bool {
 	if version < l.version {
 		return false
@@ -82,16 +84,43 @@ func (l *Log) Append(now time.Time, name string, version uint64, data []byte) bo
 	}
 	t.frames = append(t.frames, frame{version, append([]byte(nil), data...)})
 	l.bytes += int64(len(data))
-	for _, c := range t.cursors {
-		c.reader.Wake()
+	l.gathered += len(data)
+	if l.gathered >= l.gatherBytes {
+		l.wake(t)
 	}
 	return true
 }
 
-func (l *Log) topicOf(name string) *topic {
-	if !l.byName {
-		name = ""
+func (l *Log) wake(t *topic) {
+	l.gathered = 0
+	for _, c := range t.cursors {
+		c.reader.Wake()
 	}
+}
+
+// Gather has Append wake nobody until so many bytes of frames have come together, or Release is called. The log must not be byName.
+func (l *Log) Gather(bytes int) { l.gatherBytes = bytes }
+
+// Release ends Gather. It reports whether it has had to wake the readers.
+func (l *Log) Release() (woke bool) {
+	l.gatherBytes = 0
+	t := l.topics[""]
+	if l.gathered == 0 || t == nil {
+		return false
+	}
+	l.wake(t)
+	return true
+}
+
+func (l *Log) topicName(object string) string {
+	if l.byName {
+		return object
+	}
+	return ""
+}
+
+func (l *Log) topicOf(object string) *topic {
+	name := l.topicName(object)
 	t := l.topics[name]
 	if t == nil {
 		t = &topic{name: name}
@@ -198,15 +227,23 @@ func (l *Log) Close() {
 	l.topics, l.changes, l.frameless, l.bytes = nil, nil, 0, 0
 }
 
-// Join places a new cursor after a version, which may be ahead of the log's. It reports false if the log cannot give every event after that.
+// ChangesAfter counts those of all objects that the log knows of.
+func (l *Log) ChangesAfter(version uint64) int {
+	return len(l.changes) - sort.Search(len(l.changes), func(i int) bool { return l.changes[i].version > version })
+}
+
+// CanJoin reports whether the log can give a reader every event after a version.
+func (l *Log) CanJoin(name string, after uint64) bool {
+	t := l.topics[l.topicName(name)]
+	return after >= l.floor && (t == nil || after >= t.floor)
+}
+
+// Join places a new cursor after a version, which may be ahead of the log's. It reports false unless CanJoin.
 func (l *Log) Join(c *Cursor, reader Reader, name string, after uint64) bool {
-	if after < l.floor {
+	if !l.CanJoin(name, after) {
 		return false
 	}
 	t := l.topicOf(name)
-	if after < t.floor {
-		return false
-	}
 	seen := sort.Search(len(t.frames), func(i int) bool { return t.frames[i].version > after })
 	*c = Cursor{log: l, topic: t, reader: reader, after: after, next: t.first + seen, index: len(t.cursors)}
 	t.cursors = append(t.cursors, c)

@@ -5,19 +5,31 @@ import (
 	"unsafe"
 )
 
-// A directFS sends whole pages of a log straight to the device, which takes half the CPU of copying them
-// to the page cache and writing that back. It is for a flood, whose log the cache would not keep anyway.
+// A directFS sends whole pages of a log or a snapshot straight to the device, which takes half the CPU of copying them
+// to the page cache and writing that back. It is for a flood, whose files the cache would not keep anyway.
 type directFS struct{ osFS }
+
+func (d directFS) Create(path string, use Use) (File, error) {
+	f, err := d.osFS.Create(path, use)
+	if err != nil {
+		return nil, err
+	}
+	return withDirect(f, path), nil
+}
 
 func (d directFS) Open(path string) (File, error) {
 	f, err := d.osFS.Open(path)
 	if err != nil {
 		return nil, err
 	}
+	return withDirect(f, path), nil
+}
+
+func withDirect(f File, path string) File {
 	if direct, err := openFile(path, directFlag); err == nil { // some file systems have no such mode, which costs only speed
-		f = directFile{f, direct}
+		return directFile{f, direct}
 	}
-	return f, nil
+	return f
 }
 
 // A directFile is one file that is open twice. A Sync of either covers both.

@@ -38,6 +38,7 @@ type keyReads struct {
 	open         openKeys
 	reservations reservations
 	waiting      []waitingRead   // wait for reservations, oldest first
+	failedSwaps  []*FailedSwap   // likewise
 	gathered     []func(ok bool) // are marked, and wait for more to share a barrier with
 	deferred     []func(ok bool) // are marked, need no write, and wait for ConfirmDeferred
 }
@@ -76,9 +77,11 @@ func (k *keyReads) awaitsReservation(r KeyRead) bool {
 // markRead shuts out the earlier writes of a read's keys that have yet to come, and has the read wait for those that have.
 func (p *Proposer) markRead(n *consensus.Node, r KeyRead, now time.Duration) {
 	k, stamp := &p.keyReads, shardapi.ReadStamp{History: n.Name(), Term: p.term, Stamp: p.recalls.issue(now)}
+	hashes := make([]keyHash, 0, 256) // on the stack
 	for _, key := range r.Keys {
-		k.marks.mark(hashOf(key), stamp.Stamp)
+		hashes = append(hashes, hashOf(key))
 	}
+	k.marks.markEach(hashes, stamp.Stamp)
 	if len(r.Keys) == 0 {
 		k.marks.markAll(stamp.Stamp)
 	}
@@ -137,6 +140,7 @@ func (p *Proposer) tickKeyReads(n *consensus.Node, now time.Duration) {
 	if k.reservations.anyClosed || len(k.waiting) > 0 && now-k.waiting[0].since >= shardapi.LongestHold {
 		p.releaseReserved(n, now)
 	}
+	p.settleFailedSwaps(now)
 	if len(k.gathered) == 0 || p.gatheringReads(now) > 0 {
 		return
 	}
@@ -166,6 +170,9 @@ func (p *Proposer) releaseReserved(n *consensus.Node, now time.Duration) {
 // dropOvertakenByKey takes out of a router's writes those that a read of one of their keys has overtaken.
 func (p *Proposer) dropOvertakenByKey(received *Batch, now time.Duration) {
 	k := &p.keyReads
+	for i := range received.writes {
+		k.marks.warm(received.writes[i].scope.keys)
+	}
 	received.dropSome(func(w *pendingWrite) (shardapi.Reply, bool) {
 		if !w.tied {
 			return shardapi.Reply{}, false
@@ -200,6 +207,9 @@ func (p *Proposer) Mirrors(still bool, now time.Duration) {
 func (k *keyReads) end() {
 	for _, r := range k.waiting {
 		r.Done(KeyReadOutcome{}, false)
+	}
+	for _, s := range k.failedSwaps {
+		s.end(false)
 	}
 	for _, done := range slices.Concat(k.gathered, k.deferred) {
 		done(false)

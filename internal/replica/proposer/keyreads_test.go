@@ -138,7 +138,7 @@ func TestAForgottenGetStillOvertakes(t *testing.T) {
 		s := newKeyScene(t)
 		s.get("a")
 		forget(s)
-		if marks := &s.p.keyReads.marks; marks.young.stamps[hashOf([]byte("a"))]+marks.old.stamps[hashOf([]byte("a"))] != 0 {
+		if marks := &s.p.keyReads.marks; marks.young.stamps.get(hashOf([]byte("a")))+marks.old.stamps.get(hashOf([]byte("a"))) != 0 {
 			t.Errorf("%s: the mark is kept", name)
 		}
 		if s.remove("a", "", s.stamp-1, 0) {

@@ -46,19 +46,23 @@ func (o *openKeys) delivered(b *Batch) {
 	}
 }
 
+// latestOf returns the number of the latest batch that may have a write of one of some keys.
+func (o *openKeys) latestOf(keys [][]byte) uint64 {
+	latest := o.ofRange
+	for i := 0; i < len(keys) && o.byBucket != nil; i++ {
+		latest = max(latest, o.byBucket[hashOf(keys[i])%keyBuckets])
+	}
+	return latest
+}
+
 // haveRun reports whether all writes of some keys have, in the entries through ranIndex. No keys stand for any.
 // It reports false until some write of this reign has run, since a stripe may hold those of earlier ones until then.
 func (o *openKeys) haveRun(keys [][]byte) bool {
-	if o.ranIndex == 0 || o.ofRange > o.ran {
+	if o.ranIndex == 0 {
 		return false
 	}
 	if o.ofAnyKey <= o.ran {
 		return true
 	}
-	for _, key := range keys {
-		if o.byBucket[hashOf(key)%keyBuckets] > o.ran {
-			return false
-		}
-	}
-	return len(keys) > 0
+	return len(keys) > 0 && o.latestOf(keys) <= o.ran
 }

@@ -133,6 +133,12 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	if received.Len() == 0 {
 		return
 	}
+	if received.SettlesFailedSwaps {
+		arrived := p.recalls.issue(now)
+		for i := range received.writes {
+			received.writes[i].arrived = arrived
+		}
+	}
 	p.creditor.received(from, received, now)
 	p.growth.Add(received.Growth)
 	last := p.lastBatch(now)
@@ -190,7 +196,7 @@ type Pressure struct {
 // Due begins a round of reads if that has gathered, and reports whether Take may be called.
 // If a batch or a round is only waiting to gather more, wait says for how long.
 func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
-	if len(p.recalls.next)+len(p.recalls.inRound)+len(p.keyReads.gathered)+len(p.keyReads.waiting) > 0 {
+	if len(p.recalls.next)+len(p.recalls.inRound)+len(p.keyReads.gathered)+len(p.keyReads.waiting)+len(p.keyReads.failedSwaps) > 0 {
 		p.Tick(n, now)
 	}
 	due, wait = p.entryDue(n, state, now)
@@ -309,5 +315,6 @@ func (p *Proposer) Delivered(b *Batch, now time.Duration) time.Duration {
 		p.keyReads.open.delivered(b)
 		p.growth.Store(max(p.growth.Load()-b.Growth, 0))
 	}
+	p.takeFailedSwaps(b, now)
 	return now - b.receivedAt
 }

@@ -17,20 +17,37 @@ type readMarks struct {
 }
 
 type generation struct {
-	stamps  map[keyHash]shardapi.Stamp
+	stamps  stampTable
 	beganAt time.Duration
 	latest  shardapi.Stamp
 }
 
-// mark notes a read of a key.
+// mark notes a read of a key. Its stamp need not be the latest.
 func (m *readMarks) mark(key keyHash, stamp shardapi.Stamp) {
-	if len(m.young.stamps) >= generationKeys {
+	if m.young.stamps.keys >= generationKeys {
 		m.beginGeneration(time.Duration(stamp))
 	}
-	if m.young.stamps == nil {
-		m.young = generation{stamps: make(map[keyHash]shardapi.Stamp, len(m.old.stamps)), beganAt: time.Duration(stamp)}
+	if m.young.stamps.keys == 0 {
+		m.young.beganAt = time.Duration(stamp)
+		m.young.stamps.reserve(m.old.stamps.keys)
 	}
-	m.young.stamps[key], m.young.latest, m.latest = stamp, stamp, stamp
+	m.young.stamps.raise(key, stamp)
+	m.young.latest, m.latest = max(m.young.latest, stamp), max(m.latest, stamp)
+}
+
+// markEach notes a read of some keys.
+func (m *readMarks) markEach(keys []keyHash, stamp shardapi.Stamp) {
+	m.warm(keys)
+	for _, key := range keys {
+		m.mark(key, stamp)
+	}
+}
+
+// warm starts to fetch the marks of some keys, so that the waits for them overlap.
+func (m *readMarks) warm(keys []keyHash) {
+	for _, key := range keys {
+		m.young.stamps.warm(key)
+	}
 }
 
 // markAll notes a read that may have been of any key.
@@ -54,7 +71,7 @@ func (m *readMarks) readSince(s scope, since shardapi.Stamp) bool {
 		return false
 	}
 	for _, key := range s.keys {
-		if since < m.forgotten || since < m.young.stamps[key] || since < m.old.latest && since < m.old.stamps[key] {
+		if since < m.forgotten || since < m.young.stamps.get(key) || since < m.old.latest && since < m.old.stamps.get(key) {
 			return true
 		}
 	}

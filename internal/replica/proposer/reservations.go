@@ -12,7 +12,7 @@ const mostReservations, mostRangeReservations = 4096, 16
 
 // A reservation holds back the reads of an overtaken write's keys, so that its next attempt passes.
 //
-// Invariant: while a reservation is open, no read of a key in its ranges has gone on since its stamp was issued.
+// Invariant: while a reservation is open, no read of a key in its ranges has gone on that began after its stamp was issued.
 type reservation struct {
 	scope
 	stamp shardapi.Stamp
@@ -95,11 +95,32 @@ func (rs *reservations) cover(key []byte) bool {
 		return false
 	}
 	for _, r := range rs.withRanges {
-		for i := range r.ranges {
-			if shardapi.RangesHold(r.ranges[i:i+1], key) {
-				return true
-			}
+		if r.rangesHold(key) {
+			return true
 		}
 	}
 	return rs.byKey[hashOf(key)] > 0
+}
+
+// coverSinceBefore is cover for those that are older than a stamp.
+func (rs *reservations) coverSinceBefore(key []byte, stamp shardapi.Stamp) bool {
+	if !rs.cover(key) {
+		return false
+	}
+	hash := hashOf(key)
+	for _, r := range rs.byStamp {
+		if r.stamp < stamp && (slices.Contains(r.keys, hash) || r.rangesHold(key)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reservation) rangesHold(key []byte) bool {
+	for i := range r.ranges {
+		if shardapi.RangesHold(r.ranges[i:i+1], key) {
+			return true
+		}
+	}
+	return false
 }

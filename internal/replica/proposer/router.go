@@ -20,6 +20,8 @@ type Router struct {
 	Conn Conn
 	// SendLarge, if it is set, takes the answers that need several pieces. Their bodies are valid during the call only.
 	SendLarge func(shardapi.WriteAnswer)
+	// Reread is called under the lock, and must have the swap's Answer called soon.
+	Reread func(*FailedSwap)
 	// Dozes is set while it is a dozing stripe, whose reports leave the group idle.
 	Dozes atomic.Bool
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -102,6 +103,9 @@ func (k *keys) compact(body []byte) shardapi.Code {
 		return shardapi.Compacted
 	}
 	k.compactTo(revision)
+	if inMemory, _ := etcdwire.Int(body, inMemoryField); inMemory > 0 {
+		k.limitUnsaved(math.MaxInt64, inMemory)
+	}
 	return shardapi.OK
 }
 

@@ -191,13 +191,18 @@ func (x *execution) replyWork(op *etcdwire.Op) (work int64) {
 	return work + (items-seen)*each
 }
 
-// RetiredIn returns about the bytes of history that writes have made in so much of the latest time, as far as it is kept.
+// RetiredIn returns about the bytes of history that writes have made in so much of the latest time, as far as it is served.
 func (s *Store) RetiredIn(latest time.Duration) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	t := &s.timeline
-	if i := t.periodOf(t.writtenBy(s.clock-latest) + 1); i < len(t.periods) {
-		return t.retired - t.periods[i].retiredFrom
+	for _, t := range []*timeline{&s.compactedTimeline, &s.timeline} {
+		from := t.writtenBy(s.clock - latest)
+		if t != &s.timeline {
+			from = max(from, s.oldestServed())
+		}
+		if i := t.periodOf(from + 1); i < len(t.periods) {
+			return s.timeline.retired - t.periods[i].retiredFrom
+		}
 	}
 	return 0
 }

@@ -98,8 +98,14 @@ func keyValueOf(op *etcdwire.Op, v *mvcc.Version) etcdwire.KeyValue {
 	return kv
 }
 
+// encodedSize only decides where a page ends, so it does not read the whole value to verify it.
 func encodedSize(op *etcdwire.Op, v *mvcc.Version) int {
-	kv := keyValueOf(op, v)
+	if op.KeysOnly {
+		kv := keyValueOf(op, v)
+		return kv.FieldSize()
+	}
+	kv := v.WithoutValue()
+	kv.Value, kv.Packed = v.Value(), v.Packed()
 	return kv.PlainFieldSize()
 }
 

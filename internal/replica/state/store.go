@@ -40,6 +40,7 @@ type Stats struct {
 	UnsavedBytes    int64         // the same for those that no snapshot has, which HistoryBytes leaves out: see unsaved.go
 	MemoryBytes     int64         // what holds both, with headers, index and free space
 	HistoryAge      time.Duration // since the compaction revision was written
+	ServedAge       time.Duration // the same with unsaved history
 	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
 	Leases          int64
 	LeaseBytes      int64 // what each counts against a budget
@@ -140,11 +141,11 @@ func (s *Store) statsLocked() *Stats {
 	if s.stripe != nil {
 		leaseBytes, edition = StripeLeaseBytes, s.stripe.edition
 	}
-	unsavedBytes := s.unsavedBytes()
+	unsavedBytes, servedAge := s.measureUnsaved()
 	return &Stats{
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch, Edition: edition, Planned: s.ordering.planned,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes - unsavedBytes, UnsavedBytes: unsavedBytes, MemoryBytes: s.db.MemoryBytes(),
-		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
+		HistoryAge: s.timeline.age(s.clock), ServedAge: servedAge, Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()), LeaseBytes: leaseBytes,
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), LeaseChores: s.leases.chores(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),
 		SweptAt: s.dictionaries.sweptAt, Sweepable: s.dictionaries.discarded || len(s.Dictionaries()) > 0,

@@ -10,19 +10,26 @@ import (
 
 // A shard whose disk is short compacts early, so that its snapshots fit. That is no reason to end a long list, or the watch
 // that must follow it. So a store goes on serving that history from memory, as unsaved history, for as long as it would have with a larger disk.
-// A flood is compacted early for its snapshots' sake too, and its leader asks for the same while a watcher is late.
+// A flood is compacted early for its snapshots' sake too. Its leader then says how much memory history may take, or leaves that open while a watcher is late.
 //
 // Unsaved history is no part of the replicated state. No write sees it, no snapshot or hash has it, and a restored store has none.
 // Any other compaction ends it, even one that fails because the revision is compacted already.
 //
 // Invariant: while there is unsaved history, every version from floor on is in memory. The floor never falls.
 
-// forDiskField is set in the body of an OpCompact that a leader makes for want of disk.
-const forDiskField = 15
+// An OwnCompaction is an OpCompact that a leader makes unasked.
+type OwnCompaction struct {
+	Revision int64
+	ForDisk  bool  // so the history can still be served from memory
+	InMemory int64 // with ForDisk, the bytes that all history may take there, or 0 for whatever is spare
+}
 
-// CompactionBody returns that of a leader's own OpCompact.
-func CompactionBody(revision int64, forDisk bool) []byte {
-	return etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, revision), forDiskField, etcdwire.Flag(forDisk))
+const inMemoryField, forDiskField = 14, 15
+
+// Body returns the command's.
+func (c OwnCompaction) Body() []byte {
+	body := etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, c.Revision), inMemoryField, c.InMemory)
+	return etcdwire.AppendInt(body, forDiskField, etcdwire.Flag(c.ForDisk))
 }
 
 // An unsavedSpan is the revisions from floor up to end. It is empty unless floor is less.
@@ -98,12 +105,13 @@ func (k *keys) unsavedPeriods() []period {
 	return t.periods[first:end]
 }
 
-func (k *keys) unsavedBytes() int64 {
+// measureUnsaved returns the bytes of unsaved history, and the age of the oldest history of either kind.
+func (k *keys) measureUnsaved() (bytes int64, servedAge time.Duration) {
 	periods := k.unsavedPeriods()
 	if len(periods) == 0 {
-		return 0
+		return 0, k.timeline.age(k.clock)
 	}
-	return min(periods[len(periods)-1].retiredTo-periods[0].retiredTo, k.db.HistoryBytes)
+	return min(periods[len(periods)-1].retiredTo-periods[0].retiredTo, k.db.HistoryBytes), k.clock - periods[0].from
 }
 
 // limitUnsaved raises the floor until no history is older than maxAge, and all of it takes no more than maxBytes, unless that is 0.

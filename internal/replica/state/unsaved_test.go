@@ -51,7 +51,7 @@ func (m *unsavedModel) write(c shardapi.Command) {
 func (m *unsavedModel) step() {
 	stats, key := m.tight.Stats(), fmt.Sprint("k", m.random.IntN(6))
 	compact := func(s *shard, revision int64, forDisk bool) {
-		s.apply(shardapi.Command{Op: shardapi.OpCompact, Body: CompactionBody(revision, forDisk)})
+		s.apply(shardapi.Command{Op: shardapi.OpCompact, Body: OwnCompaction{Revision: revision, ForDisk: forDisk}.Body()})
 	}
 	switch n := m.random.IntN(100); {
 	case n < 60:
@@ -117,7 +117,7 @@ func withUnsavedHistory(t *testing.T) *shard {
 		s.put("k", make([]byte, 1<<20), 0)
 		s.pass(time.Second)
 	}
-	s.do(shardapi.OpCompact, CompactionBody(s.Stats().Revision, true), shardapi.OK)
+	s.do(shardapi.OpCompact, OwnCompaction{Revision: s.Stats().Revision, ForDisk: true}.Body(), shardapi.OK)
 	s.pass(compactionGrace)
 	return s
 }

@@ -18,67 +18,6 @@ const (
 	blockHeaderBytes = 8
 )
 
-// encodeSnapshot writes a whole snapshot file to w.
-func encodeSnapshot(w io.Writer, id Identity, meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
-	encoded, err := proto.Marshal(meta)
-	if err != nil {
-		return err
-	}
-	if _, err := w.Write(encodeHeader(snapshotMagic, snapshotVersion, id.anyReplica())); err != nil {
-		return err
-	}
-	b := &blockWriter{w: w}
-	b.emit(encoded)
-	if err := writeState(b); err != nil {
-		return err
-	}
-	if len(b.pending) > 0 {
-		b.emit(b.pending)
-	}
-	b.emit(nil)
-	return b.err
-}
-
-// A blockWriter cuts what is written to it into blocks.
-type blockWriter struct {
-	w        io.Writer
-	pending  []byte
-	block    []byte
-	checksum uint32
-	err      error
-}
-
-func (b *blockWriter) Write(p []byte) (int, error) {
-	written := 0
-	for written < len(p) && b.err == nil {
-		n := min(len(p)-written, blockBytes-len(b.pending))
-		b.pending = append(b.pending, p[written:written+n]...)
-		written += n
-		if len(b.pending) == blockBytes {
-			b.emit(b.pending)
-			b.pending = b.pending[:0]
-		}
-	}
-	return written, b.err
-}
-
-func (b *blockWriter) emit(plain []byte) {
-	if b.err != nil {
-		return
-	}
-	room := blockHeaderBytes + s2.MaxEncodedLen(len(plain))
-	b.block = slices.Grow(b.block[:0], room)[:room]
-	size := 0
-	if len(plain) > 0 {
-		size = len(s2.Encode(b.block[blockHeaderBytes:], plain))
-	}
-	block := b.block[:blockHeaderBytes+size]
-	binary.LittleEndian.PutUint32(block[4:], uint32(size))
-	b.checksum = crc32.Update(b.checksum, castagnoli, block[4:])
-	binary.LittleEndian.PutUint32(block, b.checksum)
-	_, b.err = b.w.Write(block)
-}
-
 // A blockReader yields a snapshot's blocks, each only after checking it.
 type blockReader struct {
 	r        io.Reader

@@ -167,7 +167,7 @@ func (h *Hub) readLoansWith(ctx context.Context, interests []*interest, from int
 	request.MaxBytes = max(h.pageBytes(len(request.Ranges)), leastPageBytes)
 	c, _ := h.readChanges(ctx, read, request)
 	if c.page != nil {
-		threads.WidenFor(len(c.page.events))
+		threads.WidenFor(c.page.size())
 	}
 
 	for _, l := range loans {
@@ -251,7 +251,7 @@ func (h *Hub) endRound(ctx context.Context, r round, c changes, kept int64, loan
 	h.lagging = slices.Insert(h.lagging, 0, unserved...)
 	if c.page != nil {
 		h.stats.CatchUpReads++
-		h.stats.CatchUpBytes += int64(len(c.page.events))
+		h.stats.CatchUpBytes += int64(c.page.size())
 		if len(served) > 0 {
 			h.lent.add(c.page)
 		}

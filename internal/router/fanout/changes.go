@@ -29,7 +29,7 @@ type changes struct {
 
 // readChanges reports false, after a pause unless ctx has ended, if it got no answer.
 func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
-	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
+	read.Op, read.Body, read.InPieces = shardapi.OpChanges, request.Append(nil), true
 	reply, buffer := h.options.Source.Borrow(ctx, read)
 	if reply.Code == shardapi.Resend {
 		return changes{}, false // the source has paused already
@@ -55,7 +55,11 @@ func parseChanges(reply shardapi.Reply, from int64, recycle func()) (changes, er
 		if err != nil {
 			return changes{}, err
 		}
-		p, keys, err := newPage(reply, body.Events, recycle)
+		pieces := reply.Pieces
+		if pieces == nil {
+			pieces = &shardapi.Pieces{Events: [][]byte{body.Events}, Blocks: []*shardapi.Block{shardapi.NewBlock(reply.Body, recycle)}}
+		}
+		p, keys, err := newPage(*pieces)
 		return changes{page: p, keys: keys, through: body.Through}, err
 	case shardapi.Compacted:
 		r := codec.NewReader(reply.Body)

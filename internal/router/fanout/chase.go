@@ -107,7 +107,7 @@ func (h *Hub) lendChased(c *chase, p *page, l *loan) (woken []*watcher, goesOn b
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stats.CatchUpReads++
-	h.stats.CatchUpBytes += int64(len(p.events))
+	h.stats.CatchUpBytes += int64(p.size())
 	if len(c.of.watchers) == 0 {
 		return nil, false
 	}

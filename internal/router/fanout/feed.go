@@ -197,7 +197,7 @@ func (h *Hub) update(p *poll, c changes, change func() (woken []*watcher)) {
 	}
 	fed := h.takeFedLocked()
 	h.mu.Unlock()
-	if len(c.keys) == 0 || len(c.keys) < floodEvents && len(c.page.events) < floodBytes {
+	if len(c.keys) == 0 || len(c.keys) < floodEvents && c.page.size() < floodBytes {
 		wake(woken, serveFor)
 	} else {
 		wake(woken, 0)
@@ -235,7 +235,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 		h.feed.pageAt = time.Now()
 	}
 	h.gaps.notePage(c.page, h.head)
-	h.stats.FeedBytes += int64(len(c.page.events))
+	h.stats.FeedBytes += int64(c.page.size())
 	for _, in := range p.unpolled {
 		skip(in)
 	}

@@ -12,56 +12,81 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// A page is one reply of a replica: whole revisions, encoded as clients get them.
+// A page is one reply of the source: whole revisions, encoded as clients get them.
 type page struct {
-	events []byte
+	pieces shardapi.Pieces
 	marks  []mark
 
 	// The memory of events is used again once the history and every step that took runs of it have let go.
 	// Leaving it to the collector, which must then visit every stream, cost a fifth of a router's CPU.
-	recycle func() // may be nil
-	holds   atomic.Int32
+	holds atomic.Int32
 
 	stripping sync.Once
 	stripped  *page // the same events without prev_kv, once a watcher has needed that
 
 	// Guarded by Hub.mu.
 	trails []*trail // those with runs here
-	bytes  int64
+	bytes  int64    // besides its blocks
 	keeper *history // nil unless one holds it
 }
 
 // A mark describes one event of a page.
 type mark struct {
-	revision         int64
-	end              uint32 // offset just past the event
-	deleted, hasPrev bool
+	revision          int64
+	end               uint32 // offset just past the event, as if the pieces were joined
+	piece, endInPiece uint32
+	deleted, hasPrev  bool
 }
 
 // newPage indexes a reply's events, and also returns the key of each.
-func newPage(reply shardapi.Reply, events []byte, recycle func()) (p *page, keys [][]byte, err error) {
-	p = &page{events: events, recycle: recycle}
-	for rest := events; len(rest) > 0; {
-		var e etcdwire.Event
-		if e, rest, err = etcdwire.NextEvent(rest); err != nil {
-			return nil, nil, err
-		}
-		if len(keys) == cap(keys) {
-			// The events so far tell how many are left, though the first alone may be far off.
-			guess := min(len(rest)*(len(keys)+1)/(len(events)-len(rest)), (len(keys)+1)<<14) + 2
-			keys, p.marks = slices.Grow(keys, guess), slices.Grow(p.marks, guess)
-		}
-		keys = append(keys, e.Key)
-		p.marks = append(p.marks, mark{e.Revision, uint32(len(events) - len(rest)), e.Deleted, len(e.PrevKV) > 0})
+func newPage(pieces shardapi.Pieces) (p *page, keys [][]byte, err error) {
+	p = &page{pieces: pieces}
+	size, done := 0, 0
+	for _, piece := range pieces.Events {
+		size += len(piece)
 	}
-	p.bytes = int64(cap(reply.Body) + cap(p.marks)*int(unsafe.Sizeof(mark{})) + int(unsafe.Sizeof(*p)))
+	for i, piece := range pieces.Events {
+		for rest := piece; len(rest) > 0; {
+			var e etcdwire.Event
+			if e, rest, err = etcdwire.NextEvent(rest); err != nil {
+				return nil, nil, err
+			}
+			if done += len(e.Raw); len(keys) == cap(keys) {
+				// The events so far tell how many are left, though the first alone may be far off.
+				guess := min((size-done)*(len(keys)+1)/done, (len(keys)+1)<<14) + 2
+				keys, p.marks = slices.Grow(keys, guess), slices.Grow(p.marks, guess)
+			}
+			keys = append(keys, e.Key)
+			p.marks = append(p.marks, mark{e.Revision, uint32(done), uint32(i), uint32(len(piece) - len(rest)), e.Deleted, len(e.PrevKV) > 0})
+		}
+	}
+	p.bytes = p.indexBytes()
 	return p, keys, nil
 }
 
+func (p *page) indexBytes() int64 {
+	const blockBytes = unsafe.Sizeof(shardapi.Block{}) + 32 // with its places in lists
+	return int64(unsafe.Sizeof(*p) + uintptr(cap(p.marks))*unsafe.Sizeof(mark{}) +
+		uintptr(cap(p.pieces.Events))*unsafe.Sizeof([]byte{}) + uintptr(len(p.pieces.Blocks))*blockBytes)
+}
+
 func (p *page) release() {
-	if p.holds.Add(-1) == 0 && p.recycle != nil {
-		p.recycle()
+	if p.holds.Add(-1) == 0 {
+		p.pieces.Release()
 	}
+}
+
+// size is the bytes of its events.
+func (p *page) size() int { return p.offset(int32(len(p.marks))) }
+
+// stretch returns the bytes of the events from lo on that are in one piece and before hi, and the event after those.
+func (p *page) stretch(lo, hi int32) ([]byte, int32) {
+	piece := p.marks[lo].piece
+	if p.marks[hi-1].piece != piece {
+		hi = run{p, lo, hi}.search(func(m mark) bool { return m.piece > piece })
+	}
+	end := int(p.marks[hi-1].endInPiece)
+	return p.pieces.Events[piece][end-run{p, lo, hi}.size() : end], hi
 }
 
 // offset returns where event i starts, or the page's length if i is past the last.
@@ -157,7 +182,8 @@ func (t *trail) wantedFrom(tick int32) int64 {
 type history struct {
 	pages        []*page
 	bytes, limit int64
-	overflowed   bool // it has dropped a page for want of room
+	blocks       map[*shardapi.Block]int // how many of the pages have each. It counts once in bytes
+	overflowed   bool                    // it has dropped a page for want of room
 }
 
 // add takes a page whose trails are all laid.
@@ -167,10 +193,26 @@ func (h *history) add(p *page) {
 		return
 	}
 	h.pages, p.keeper = append(h.pages, p), h
-	h.bytes += p.bytes
+	h.count(p, 1)
 	for h.bytes > h.limit && len(h.pages) > 1 {
 		h.overflowed = true
 		h.dropOldest()
+	}
+}
+
+// count adds a page's memory to the history's, or with a change of -1 takes it away.
+func (h *history) count(p *page, change int) {
+	if h.bytes += int64(change) * p.bytes; h.blocks == nil {
+		h.blocks = map[*shardapi.Block]int{}
+	}
+	for _, b := range p.pieces.Blocks {
+		switch h.blocks[b] += change; h.blocks[b] {
+		case 0:
+			delete(h.blocks, b)
+			h.bytes -= int64(cap(b.Memory))
+		case change:
+			h.bytes += int64(cap(b.Memory))
+		}
 	}
 }
 
@@ -202,7 +244,7 @@ func (h *history) clear() {
 func (h *history) dropOldest() {
 	p := h.pages[0]
 	h.pages[0], h.pages = nil, h.pages[1:]
-	h.bytes -= p.bytes
+	h.count(p, -1)
 	for _, t := range p.trails {
 		for len(t.runs) > 0 && t.runs[0].page == p {
 			t.since = max(t.since, t.runs[0].last()+1)

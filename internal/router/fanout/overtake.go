@@ -202,7 +202,7 @@ func (h *Hub) lendToParked(c changes, loans map[*interest]*loan) (woken []*watch
 			}
 		}
 	}
-	h.stats.OvertakeBytes += int64(len(c.page.events))
+	h.stats.OvertakeBytes += int64(c.page.size())
 	if len(woken) > 0 {
 		h.lent.add(c.page)
 	}

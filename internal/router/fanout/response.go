@@ -83,35 +83,45 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 		if len(e.pages) == 0 || e.pages[len(e.pages)-1] != p {
 			e.pages = append(e.pages, p)
 		}
-		// Events from offset kept up to the current one go out as they are.
-		kept := p.offset(run.lo)
+		// The events from kept up to the current one go out as they are.
+		kept := run.lo
 		for i := run.lo; i < run.hi; i++ {
-			m, start, end := p.marks[i], p.offset(i), p.offset(i+1)
+			m := &p.marks[i]
 			if m.deleted && w.noDelete || !m.deleted && w.noPut {
-				e.add(p.events[kept:start])
-				kept = end
+				e.addEvents(p, kept, i)
+				kept = i + 1
 				continue
 			}
-			if gathered := e.size + start - kept; w.fragment && gathered > 0 && gathered+end-start > fragmentBytes {
-				e.add(p.events[kept:start])
-				kept = start
+			if w.fragment && e.size+p.offset(i) > p.offset(kept) && e.size+p.offset(i+1)-p.offset(kept) > fragmentBytes {
+				e.addEvents(p, kept, i)
+				kept = i
 				fragment := r
 				fragment.fragment = true
 				e.flush(w.stream, fragment)
 			}
 			if m.hasPrev && !w.wantsPrev(m.revision) {
-				e.add(p.events[kept:start])
-				kept = end
-				e.addWithoutPrev(p.events[start:end])
+				e.addEvents(p, kept, i)
+				kept = i + 1
+				raw, _ := p.stretch(i, i+1)
+				e.addWithoutPrev(raw)
 			}
 		}
-		e.add(p.events[kept:p.offset(run.hi)])
+		e.addEvents(p, kept, run.hi)
 	}
 	if e.size == 0 {
 		return false
 	}
 	e.flush(w.stream, r)
 	return true
+}
+
+// addEvents adds those of a page from lo up to hi.
+func (e *encoder) addEvents(p *page, lo, hi int32) {
+	for lo < hi {
+		var part []byte
+		part, lo = p.stretch(lo, hi)
+		e.add(part)
+	}
 }
 
 func (e *encoder) add(part []byte) {
@@ -137,11 +147,22 @@ func (e *encoder) flush(s *stream, r response) {
 	if s.conn.Post(e.parts...) {
 		e.kept, e.pieces = true, nil
 		for _, p := range e.pages {
-			if len(p.events) > 2*e.size { // or else the message's own size stands for it
-				s.conn.Pin(p.events)
-			}
+			p.pin(s.conn, e.size)
 		}
 	}
 	clear(e.parts)
 	e.parts, e.pieces, e.size = e.parts[:1], e.pieces[:0], 0
+}
+
+// pin counts the page's memory against a connection that has kept part of it, unless the message's own size stands for that.
+func (p *page) pin(conn Stream, messageBytes int) {
+	bytes := 0
+	for _, b := range p.pieces.Blocks {
+		bytes += len(b.Memory)
+	}
+	if bytes > 2*messageBytes {
+		for _, b := range p.pieces.Blocks {
+			conn.Pin(b.Memory)
+		}
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -151,7 +152,33 @@ func (s *testShard) Borrow(ctx context.Context, read shardclient.Read) (shardapi
 	reply := s.read(ctx, read)
 	room, buffer := link.Room(max(len(reply.Body), 2<<10)) // so that a page which is recycled too soon is overwritten
 	reply.Body = slices.Clip(append(room, reply.Body...))
+	if read.InPieces {
+		reply = s.mayCut(reply, buffer.Recycle)
+	}
 	return reply, buffer
+}
+
+// mayCut has some replies come in pieces under chaos, as from stripes. Their blocks are overwritten when they are recycled.
+func (s *testShard) mayCut(reply shardapi.Reply, recycle func()) shardapi.Reply {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.chaos == nil || reply.Code != shardapi.OK || s.chaos.IntN(2) == 0 {
+		return reply
+	}
+	defer recycle()
+	changes, _ := shardapi.ParseChanges(reply.Body)
+	reply.Pieces = new(shardapi.Pieces)
+	var piece []byte
+	for len(changes.Events) > 0 {
+		e, rest, _ := etcdwire.NextEvent(changes.Events)
+		if piece, changes.Events = append(piece, e.Raw...), rest; len(rest) == 0 || s.chaos.IntN(2) == 0 {
+			memory := piece
+			reply.Pieces.Events = append(reply.Pieces.Events, memory)
+			reply.Pieces.Blocks, piece = append(reply.Pieces.Blocks, shardapi.NewBlock(memory, func() { clear(memory) })), nil
+		}
+	}
+	reply.Body = changes.Append(nil)
+	return reply
 }
 
 func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Reply {
@@ -207,7 +234,8 @@ func (s *testShard) read(ctx context.Context, read shardclient.Read) shardapi.Re
 		if ended || reply.Code != shardapi.OK || !request.Follow {
 			return reply
 		}
-		read.Partial(reply, func() { clear(reply.Body) })
+		recycle := func() { clear(reply.Body) }
+		read.Partial(s.mayCut(reply, recycle), recycle)
 		request.From = c.Through + 1
 	}
 }

@@ -2,9 +2,9 @@ package fanout
 
 import (
 	"slices"
-	"unsafe"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A connection keeps a list of the parts of a large response. Leaving out prev_kv cuts each event in
@@ -36,13 +36,15 @@ func (w *watcher) wantsPrev(revision int64) bool {
 }
 
 func (p *page) strip() *page {
+	var events []byte
 	bare := &page{marks: slices.Clone(p.marks)}
-	for i, rest := 0, p.events; len(rest) > 0; i++ {
-		var e etcdwire.Event
-		e, rest, _ = etcdwire.NextEvent(rest) // newPage has parsed it once
-		bare.events = append(e.AppendHeadWithoutPrev(bare.events), e.KV...)
-		bare.marks[i].end, bare.marks[i].hasPrev = uint32(len(bare.events)), false
+	for i := range bare.marks {
+		raw, _ := p.stretch(int32(i), int32(i+1))
+		e, _, _ := etcdwire.NextEvent(raw) // newPage has parsed it once
+		events = append(e.AppendHeadWithoutPrev(events), e.KV...)
+		bare.marks[i] = mark{revision: e.Revision, end: uint32(len(events)), endInPiece: uint32(len(events)), deleted: e.Deleted}
 	}
-	bare.bytes = int64(cap(bare.events) + cap(bare.marks)*int(unsafe.Sizeof(mark{})))
+	bare.pieces = shardapi.Pieces{Events: [][]byte{events}, Blocks: []*shardapi.Block{{Memory: events}}}
+	bare.bytes = int64(cap(events)) + bare.indexBytes()
 	return bare
 }

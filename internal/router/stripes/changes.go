@@ -20,7 +20,7 @@ import (
 // The shard's changes are its stripes' changes, merged up to the revision through which all have been heard.
 // The ordering group's frontier says which stripes have changed at all, so one that is quiet is
 // not asked, and one that is down holds nothing up once its last changes have been read.
-// The frontier is pushed (frontier.go). So are the changes that the router's feed needs (subscription.go), and older ones are asked for.
+// The frontier is pushed (frontier.go). So are the changes for the router's feed, or for what stands in for it (subscription.go). Others are asked for.
 
 // A request that does not ask to wait still waits this long for a stripe that does not answer, and for as long as it takes for one that does.
 const longestCatchUp = 5 * time.Second
@@ -36,7 +36,7 @@ type tail struct {
 	bulk    bool
 	holds   bool        // its sources hold values
 	forFeed atomic.Bool // as its latest read was
-	follows atomic.Bool // it has served a read that follows, so its stripes push
+	follows atomic.Bool // it has served a read that follows, or one that stands in for a feed, so its stripes push
 	stop    context.CancelFunc
 	expiry  *time.Timer
 	news    signal
@@ -79,7 +79,7 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage
 		t = c.newTail(request, q)
 	}
 	t.forFeed.Store(q.ForFeed)
-	if request.Follow {
+	if request.Follow || q.ForFeed {
 		t.follows.Store(true)
 	}
 	reply := t.follow(ctx, request, q)
@@ -95,7 +95,7 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) mergedPage
 // follow is await, but passes on pages as partial replies for as long as the request waits.
 func (t *tail) follow(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) mergedPage {
 	for deadline := time.Now().Add(request.Wait); ; {
-		page := t.await(ctx, request, q.MinRevision)
+		page := t.await(ctx, request, q)
 		began := time.Now()
 		request.Wait = deadline.Sub(began)
 		if page.Code != shardapi.OK || !request.Follow || q.Partial == nil || request.Wait <= 0 || ctx.Err() != nil {
@@ -129,8 +129,8 @@ func (c *Client) gatheringAfter(lists [][]event) time.Duration {
 
 // await answers once revisions have passed, with events or without, or when the request's wait is over.
 // A request with no wait is answered once there are events, or on reaching minRevision.
-func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) mergedPage {
-	wait := request.Wait
+func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, q shardclient.Read) mergedPage {
+	wait, minRevision := request.Wait, q.MinRevision
 	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
 	defer timeout.Stop()
 	var urge <-chan time.Time
@@ -148,16 +148,8 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
 		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
-			body, buffer, through, several, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
-			if !fits && through < t.request.From {
-				return mergedPage{Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}}
-			}
-			if several != 0 && t.client.mayPrecedeStripes(several) && !t.client.restoreOrder(body) {
-				buffer.Recycle()
-				return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
-			}
-			t.handOut(through)
-			page := mergedPage{Reply: shardapi.Reply{Revision: f.Revision, Body: body}, buffer: buffer}
+			m := mergeEvents(lists, min(request.MaxBytes, maxWholeBytes/2), through)
+			page := t.handOut(m, f, q.InPieces)
 			if size < request.MaxBytes {
 				page.gatherFor = t.client.gatheringAfter(lists)
 			}
@@ -193,13 +185,31 @@ func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
 	return through, lists, size
 }
 
-func (t *tail) handOut(through int64) {
+// handOut makes a page of a merge, and moves the tail past it unless that fails.
+func (t *tail) handOut(m merge, f shardapi.Frontier, inPieces bool) mergedPage {
+	if !m.fits && m.through < t.request.From {
+		return mergedPage{Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}}
+	}
+	page := mergedPage{Reply: shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: m.through, Compacted: f.Compacted}.Append(nil)}}
+	reorder := m.several != 0 && t.client.mayPrecedeStripes(m.several)
+	// Pages that are asked for are many times as large as those that are pushed, and a piece would keep all of one.
+	if inPieces && t.follows.Load() && !reorder {
+		page.Pieces = &shardapi.Pieces{Events: m.pieces}
+	} else if page.Body, page.buffer = m.join(page.Body); reorder && !t.client.restoreOrder(page.Body) {
+		page.buffer.Recycle()
+		return mergedPage{Reply: shardapi.Reply{Code: shardapi.NoLeader}}
+	}
+
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.request.From, t.aheadBytes = max(t.request.From, through+1), min(2*t.aheadBytes, t.mostAheadBytes)
+	t.request.From, t.aheadBytes = max(t.request.From, m.through+1), min(2*t.aheadBytes, t.mostAheadBytes)
 	for _, l := range t.sources {
-		l.dropThrough(through)
+		if page.Pieces != nil {
+			page.Pieces.Blocks = l.holdThrough(m.through, page.Pieces.Blocks)
+		}
+		l.dropThrough(m.through)
 	}
+	return page
 }
 
 // failureLocked returns why the next revision cannot be handed out, or OK.

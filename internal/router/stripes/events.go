@@ -3,7 +3,6 @@ package stripes
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -56,37 +55,64 @@ func bytesAt(events []event, revision int64) int {
 	return bytesOf(upTo(events, revision)[len(upTo(events, revision-1)):])
 }
 
-// encodeChanges merges the events, and ends early with the revision that reaches maxBytes, or
-// before one that does not fit in a reply. It returns the last revision that it has covered, and the first that has several events, or 0.
-func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, buffer *link.Buffer, through, several int64, fits bool) {
-	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
-	body, buffer = link.Room(headBytes + maxBytes + min(maxBytes, slack))
-	body = body[:headBytes]
-	last, lastBegan, fits := int64(0), headBytes, true
+// A merge is the events of several stripes in order.
+type merge struct {
+	pieces  [][]byte // of the stripes' pages
+	through int64
+	several int64 // the first revision that has several events, or 0
+	fits    bool  // or else the revision after through is too large for a reply
+}
+
+// mergeEvents takes lists that are complete through a revision. It ends early with the revision that reaches maxBytes,
+// or before one that does not fit in a reply. It copies nothing.
+func mergeEvents(lists [][]event, maxBytes int, through int64) merge {
+	m := merge{through: through, fits: true}
+	last, size, sizeBefore := int64(0), 0, 0
 	for e := range merged(slices.Clone(lists), compareEvents) {
 		if e.revision > last {
-			if last, lastBegan = e.revision, len(body); len(body)-headBytes >= max(maxBytes, 1) {
-				changes.Through = last - 1
+			if last, sizeBefore = e.revision, size; size >= max(maxBytes, 1) {
+				m.through = last - 1
 				break
 			}
-		} else if several == 0 {
-			several = last
+		} else if m.several == 0 {
+			m.several = last
 		}
-		if len(e.raw) > cap(body)-len(body) {
-			size := 0
-			for _, list := range lists {
-				size += bytesAt(list, last)
+		if size += len(e.raw); size-sizeBefore > maxWholeBytes {
+			earlier := make([][]event, len(lists))
+			for i, list := range lists {
+				earlier[i] = upTo(list, last-1)
 			}
-			if fits = size <= maxWholeBytes; !fits {
-				body, changes.Through = body[:lastBegan], last-1
-				break
-			}
-			body = slices.Grow(body, lastBegan+size-len(body))
+			m = mergeEvents(earlier, maxBytes, last-1)
+			m.fits = false
+			break
 		}
-		body = append(body, e.raw...)
+		m.add(e.raw)
 	}
-	head := changes.Append(nil)
-	body = body[headBytes-len(head):]
-	copy(body, head)
-	return body, buffer, changes.Through, several, fits
+	return m
+}
+
+// add lengthens the last piece if the event follows it in memory.
+func (m *merge) add(raw []byte) {
+	if n := len(m.pieces); n > 0 {
+		last := m.pieces[n-1]
+		if after := last[len(last):cap(last)]; len(after) >= len(raw) && &after[0] == &raw[0] {
+			m.pieces[n-1] = last[:len(last)+len(raw)]
+			return
+		}
+	}
+	m.pieces = append(m.pieces, raw)
+}
+
+// join copies the events after a reply's head.
+func (m *merge) join(head []byte) ([]byte, *link.Buffer) {
+	size := len(head)
+	for _, piece := range m.pieces {
+		size += len(piece)
+	}
+	body, buffer := link.Room(size)
+	body = append(body, head...)
+	for _, piece := range m.pieces {
+		body = append(body, piece...)
+	}
+	return body, buffer
 }

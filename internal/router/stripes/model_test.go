@@ -19,6 +19,7 @@ import (
 // A modelShard stands for the replicas of a striped shard, and the connections to them. It needs a fake clock.
 type modelShard struct {
 	hop        time.Duration // each way
+	inFlight   int           // the pages that a connection holds
 	failOneIn  int           // of the pages, or none if it is 0
 	olderBuild bool          // its replicas push no frontier, and no page without events
 
@@ -35,13 +36,13 @@ type modelShard struct {
 
 const (
 	modelValueBytes = 1 << 10
-	pagesInFlight   = 4 // what a connection holds
+	pagesInFlight   = 4
 	theOrder        = -1
 )
 
 func newModelShard(stripes int, seed uint64) *modelShard {
 	return &modelShard{
-		hop: time.Millisecond, random: rand.New(rand.NewPCG(seed, 0)), changed: make(chan struct{}),
+		hop: time.Millisecond, inFlight: pagesInFlight, random: rand.New(rand.NewPCG(seed, 0)), changed: make(chan struct{}),
 		frontier: shardapi.Frontier{Revision: 1, Last: make([]int64, stripes), Terms: make([]uint64, stripes)},
 		events:   make([][]event, stripes), reached: make([]int64, stripes), down: make([]bool, stripes),
 	}
@@ -141,7 +142,7 @@ func (g modelGroup) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Re
 	m.update(func() { m.requests++ })
 	serving, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	frames, answer := make(chan modelFrame, pagesInFlight), make(chan shardapi.Reply, 2)
+	frames, answer := make(chan modelFrame, m.inFlight), make(chan shardapi.Reply, 2)
 	go func() {
 		defer close(frames)
 		g.serve(serving, q, frames)

@@ -41,17 +41,17 @@ type source struct {
 	changedAt    time.Time     // when the tail heard of that
 }
 
-// A loan is a buffer with events through a revision.
+// A loan is a block with the events of some revisions.
 type loan struct {
-	recycle func()
-	through int64
+	block         *shardapi.Block
+	from, through int64
 }
 
 // A stripePage is a stripe's reply, with its events in order.
 type stripePage struct {
 	events  []event
 	through int64
-	recycle func()
+	block   *shardapi.Block
 }
 
 // A due comes from the frontier: as of revision, a stripe's latest change was at last. Once a source
@@ -119,6 +119,20 @@ func (l *source) reach(through int64) {
 	}
 }
 
+// holdThrough holds and appends the blocks that have the source's events through a revision.
+func (l *source) holdThrough(revision int64, blocks []*shardapi.Block) []*shardapi.Block {
+	if len(l.events) == 0 || l.events[0].revision > revision {
+		return blocks
+	}
+	for _, loan := range l.loans {
+		if loan.from > revision {
+			break
+		}
+		blocks = append(blocks, loan.block.Hold())
+	}
+	return blocks
+}
+
 // dropThrough lets go of the events that have been handed out.
 func (l *source) dropThrough(revision int64) {
 	if taken := upTo(l.events, revision); len(taken) > 0 {
@@ -131,7 +145,7 @@ func (l *source) dropThrough(revision int64) {
 		}
 	}
 	for ; len(l.loans) > 0 && l.loans[0].through <= revision; l.loans = slices.Delete(l.loans, 0, 1) {
-		l.loans[0].recycle()
+		l.loans[0].block.Release()
 	}
 }
 
@@ -235,7 +249,7 @@ func (c *Client) parsePage(ctx context.Context, stripe int, reply shardapi.Reply
 	if err != nil {
 		return stripePage{}, malformed
 	}
-	return stripePage{events, changes.Through, recycle}, c.rank(ctx, stripe, events)
+	return stripePage{events, changes.Through, shardapi.NewBlock(reply.Body, recycle)}, c.rank(ctx, stripe, events)
 }
 
 // addLocked takes the page that follows the source's last.
@@ -244,7 +258,7 @@ func (t *tail) addLocked(l *source, page stripePage) {
 	t.client.silent[l.number].Store(false)
 	if n := len(page.events); n > 0 {
 		l.events, l.bytes = append(l.events, page.events...), l.bytes+bytesOf(page.events)
-		l.loans = append(l.loans, loan{page.recycle, page.events[n-1].revision})
+		l.loans = append(l.loans, loan{page.block, page.events[0].revision, page.events[n-1].revision})
 	}
 	l.reach(page.through)
 	t.heard = max(t.heard, page.through)

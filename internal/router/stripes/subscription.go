@@ -9,6 +9,7 @@ import (
 )
 
 // A stripe pushes its changes to the tail that serves the router's feed, so no request comes between a commit and its watchers.
+// It also pushes to one that catches up in the feed's place, which would otherwise get only its source's room in each round trip.
 //
 // Flow control is the connection's. While a source is full, the router does not read the connection that fills it, and the replica
 // then builds no more pages for that router. Nothing else waits for that connection, at either end.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,6 +25,7 @@ type modelFeed struct {
 	client *Client
 	head   atomic.Int64
 	gate   atomic.Pointer[chan struct{}]
+	kept   []func() // each checks a page, and lets go of it
 }
 
 // startFeed returns a feed that reads until the test ends. If hurried is set, its reads are often called off, or made without a wait.
@@ -58,7 +60,7 @@ func (f *modelFeed) read(hurried bool) {
 	}
 	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
 	defer cancel()
-	reply := f.client.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Partial: f.take})
+	reply := f.client.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Partial: f.take, InPieces: !hurried || f.shard.draw(4) > 0})
 	if reply.Code == shardapi.OK {
 		f.take(reply, func() {})
 	}
@@ -67,15 +69,28 @@ func (f *modelFeed) read(hurried bool) {
 	}
 }
 
+// take keeps a few pages, and lets go of them in any order. Each must be whole until then.
 func (f *modelFeed) take(reply shardapi.Reply, recycle func()) {
-	defer recycle()
 	if gate := f.gate.Load(); gate != nil {
 		<-*gate
 	}
 	head := f.head.Load()
 	changes, err := shardapi.ParseChanges(reply.Body)
-	if want := f.shard.between(head, changes.Through); err != nil || !bytes.Equal(changes.Events, want) || changes.Through > reply.Revision {
-		f.t.Errorf("the page after %d and through %d has %d bytes of events, which are not the shard's %d: %v", head, changes.Through, len(changes.Events), len(want), err)
+	pieces := [][]byte{changes.Events}
+	if reply.Pieces != nil {
+		pieces, recycle = reply.Pieces.Events, reply.Pieces.Release
+	}
+	want := f.shard.between(head, changes.Through)
+	check := func() {
+		if got := bytes.Join(pieces, nil); err != nil || !bytes.Equal(got, want) || changes.Through > reply.Revision {
+			f.t.Errorf("the page after %d and through %d has %d bytes of events, which are not the shard's %d: %v", head, changes.Through, len(got), len(want), err)
+		}
+	}
+	check()
+	if f.kept = append(f.kept, func() { check(); recycle() }); len(f.kept) > 8 {
+		i := f.shard.draw(len(f.kept))
+		f.kept[i]()
+		f.kept = slices.Delete(f.kept, i, i+1)
 	}
 	f.head.Store(max(head, changes.Through))
 }
@@ -175,6 +190,31 @@ func TestQuietStripesAreLeftAlone(t *testing.T) {
 		defer m.mu.Unlock()
 		if most := int(seconds*time.Second/followFor) + 1; m.requests > most {
 			t.Errorf("there were %d requests, and the frontier needs %d", m.requests, most)
+		}
+	})
+}
+
+func TestCatchUpInAFeedsPlaceIsNotBoundByRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stripes, changes = 5, 10_000
+		m := newModelShard(stripes, 0)
+		m.hop, m.inFlight = 25*time.Millisecond, 100
+		var last int64
+		for i := range changes {
+			last = m.write(i%stripes, true, 0)
+		}
+		f := &modelFeed{t: t, shard: m, client: m.connect()}
+		defer time.Sleep(time.Minute) // for the frames on their way
+		defer f.client.Close()
+		began := time.Now()
+		for f.head.Store(1); f.head.Load() < last && !t.Failed(); {
+			request := shardapi.ChangesRequest{From: f.head.Load() + 1, Ranges: []shardapi.KeyRange{{}}, MaxBytes: modelPageBytes}
+			read := shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: last, Bulk: true, ForFeed: true, InPieces: true}
+			f.take(f.client.Read(t.Context(), read), func() {})
+		}
+		asking := 2 * m.hop * changes * modelValueBytes / (stripes * pagesAhead * modelPageBytes)
+		if took := time.Since(began); took > asking/4 {
+			t.Errorf("it took %v, where asking for each source's room would take %v", took, asking)
 		}
 	})
 }

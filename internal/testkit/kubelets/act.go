@@ -23,8 +23,9 @@ type Act struct {
 	From int `json:"from_s"` // its first second, in the calm before the trouble
 	To   int `json:"to_s"`   // the first after it
 	// Recovery lasts from the end of the trouble until the nodes, the operator and the servers had all caught up. It is 0 if they never did.
-	Recovery time.Duration `json:"recovery_ns"`
-	Backlog  fleet.Backlog `json:"backlog"` // at that time, or when the drill gave up
+	Recovery  time.Duration  `json:"recovery_ns"`
+	Backlog   fleet.Backlog  `json:"backlog"` // at that time, or when the drill gave up
+	UndoSteps operator.Steps `json:"undo_steps,omitempty"`
 	// These are of the trouble's beginning, its end, and the act's end. Their requests count from the act's beginning.
 	Before  plane.Readings `json:"before"`
 	AtWorst plane.Readings `json:"at_the_troubles_end"`
@@ -42,6 +43,8 @@ func (a *Act) join(other Act) {
 		a.Recovery = max(a.Recovery, other.Recovery)
 	}
 	a.Backlog.Add(other.Backlog)
+	a.UndoSteps = slices.Clone(a.UndoSteps) // they were the first part's
+	a.UndoSteps.Add(other.UndoSteps...)
 }
 
 // flood returns the seconds of the trouble.
@@ -63,16 +66,17 @@ type Figures struct {
 	StoredRate    float64 `json:"events_stored_per_s"`
 	DeliveredRate float64 `json:"events_delivered_per_s"`
 
-	HealthyStatuses  Calls   `json:"healthy_statuses"`
-	StartingStatuses Calls   `json:"starting_statuses"`
-	Deletions        Calls   `json:"deleted_statuses"`
-	RolloutStarts    Calls   `json:"rollout_starting_statuses"`
-	RolloutDeletions Calls   `json:"rollout_deleted_statuses"`
-	CrashingStatuses Calls   `json:"crashing_statuses"`
-	CrashRate        float64 `json:"crashing_statuses_offered_per_s"`
-	PatchRate        float64 `json:"status_patches_per_s"`
-	Unrelated        Calls   `json:"unrelated_deployments"`
-	Undo             Calls   `json:"undo"`
+	HealthyStatuses  Calls          `json:"healthy_statuses"`
+	StartingStatuses Calls          `json:"starting_statuses"`
+	Deletions        Calls          `json:"deleted_statuses"`
+	RolloutStarts    Calls          `json:"rollout_starting_statuses"`
+	RolloutDeletions Calls          `json:"rollout_deleted_statuses"`
+	CrashingStatuses Calls          `json:"crashing_statuses"`
+	CrashRate        float64        `json:"crashing_statuses_offered_per_s"`
+	PatchRate        float64        `json:"status_patches_per_s"`
+	Unrelated        Calls          `json:"unrelated_deployments"`
+	Undo             Calls          `json:"undo"`
+	UndoSteps        operator.Steps `json:"undo_steps,omitempty"` // the Act's, and those that the nodes saw
 	// These are of the trouble's last third alone, when a rollout's pods have been made and only crash.
 	LateHealthyStatuses Calls `json:"late_healthy_statuses"`
 	LateUnrelated       Calls `json:"late_unrelated_deployments"`
@@ -150,6 +154,9 @@ func (a *Act) figures(all record.Record) Figures {
 		AtFront: calls(operator.ListsAtFront), AtAPIServer: calls(operator.ListsAtAPIServer), Agents: calls(fleet.AgentReads),
 		MemoryBefore: memoryIn(whole.Between(0, calm)), MemoryPeak: memoryIn(whole), OutOfMemory: counts[plane.OutOfMemory], Cores: coresIn(flood),
 	}
+	if a.Rollout {
+		f.UndoSteps = a.undoSteps(whole[min(len(whole), int((calm+a.Flood)/time.Second)):])
+	}
 	for _, reading := range a.After {
 		f.ServerLists += reading.Requests[plane.Lists]
 		for key, n := range reading.Requests {
@@ -159,6 +166,20 @@ func (a *Act) figures(all record.Record) Figures {
 		}
 	}
 	return f
+}
+
+// undoSteps takes the seconds from the undo on. The bad pods are gone by its end, so only their nodes can say when they were stopped.
+func (a *Act) undoSteps(seconds record.Record) operator.Steps {
+	steps := slices.Clone(a.UndoSteps)
+	for second, sample := range seconds {
+		after, tally := time.Duration(second)*time.Second, sample.Flows[fleet.RolloutDeletions]
+		for name, n := range map[string]int64{"changes of deleted pods on their nodes": tally.Offered, "those changes stored": tally.Stored} {
+			if n > 0 {
+				steps.Add(operator.Step{Name: name, Count: int(n), First: after, Last: after + time.Second})
+			}
+		}
+	}
+	return steps
 }
 
 // writeText writes lines with tabs between their columns.
@@ -181,12 +202,15 @@ func (a *Act) writeText(w io.Writer, f Figures) {
 		{fleet.PodDeletions, f.Deletions}, {fleet.CrashingStatuses, f.CrashingStatuses},
 		{fleet.RolloutStarts, f.RolloutStarts}, {fleet.RolloutDeletions, f.RolloutDeletions},
 		{fleet.HealthyStatuses + " in the last third", f.LateHealthyStatuses}, {operator.UnrelatedDeployments + " in the last third", f.LateUnrelated},
-		{operator.UnrelatedDeployments, f.Unrelated}, {operator.Undo, f.Undo},
-		{operator.ListsAtFront, f.AtFront}, {operator.ListsAtAPIServer, f.AtAPIServer}, {fleet.AgentReads, f.Agents},
+		{operator.UnrelatedDeployments, f.Unrelated},
+		{operator.ListsAtFront, f.AtFront}, {operator.ListsAtAPIServer, f.AtAPIServer}, {fleet.AgentReads, f.Agents}, {operator.Undo, f.Undo},
 	} {
 		if flow.Done+flow.Failed > 0 {
 			fmt.Fprintf(w, "  %s\t%v\n", flow.name, flow.Calls)
 		}
+	}
+	for _, step := range f.UndoSteps {
+		fmt.Fprintf(w, "    %s\t%v\n", step.Name, step)
 	}
 	for _, server := range slices.Sorted(maps.Keys(a.After)) {
 		before, worst, after := a.Before[server], a.AtWorst[server], a.After[server]

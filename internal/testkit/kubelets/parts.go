@@ -20,8 +20,11 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time, pa
 	if len(content.IsDNS1123Label(o.Load.Part)) > 0 {
 		return nil, fmt.Errorf("the part %q must be named with small letters, digits and hyphens", o.Load.Part)
 	}
-	if len(o.Cases) != 1 || o.Cases[0].Fault != (plane.Fault{}) {
-		return nil, errors.New("a part plays one case, with no fault: strike the servers on their own machines")
+	if slices.ContainsFunc(o.Cases, func(c Case) bool { return c.Fault != plane.Fault{} }) {
+		return nil, errors.New("a part plays no fault: strike the servers on their own machines")
+	}
+	if len(o.Cases) > 1 && !start.IsZero() {
+		return nil, errors.New("parts that play several cases must wait for each other: give their number, and no time to start at")
 	}
 	late := fmt.Errorf("the start at %s has passed: give one that leaves the nodes time to register", start.Format(time.RFC3339))
 	if !start.IsZero() && time.Now().After(start) {
@@ -33,9 +36,12 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time, pa
 		return nil, err
 	}
 	defer player.nodes.Close()
-	if start.IsZero() {
+	player.agree = func(ctx context.Context, nextCase int) (time.Time, error) {
 		fmt.Fprintf(o.Progress, "Waiting until %d parts are ready.\n", parts)
-		if start, err = agreeOnStart(ctx, player.nodes.Admin, o.Load.Part, parts); err != nil {
+		return agreeOnStart(ctx, player.nodes.Admin, o.Load.Part, parts, nextCase)
+	}
+	if start.IsZero() {
+		if start, err = player.agree(ctx, 0); err != nil {
 			return nil, err
 		}
 	} else if time.Now().After(start) {
@@ -49,8 +55,8 @@ func RunPart(ctx context.Context, o Rollout, kit *plane.Kit, start time.Time, pa
 func Merge(parts []Played) (*Report, error) {
 	all := Played{Start: parts[0].Start, Acts: slices.Clone(parts[0].Acts), Workload: parts[0].Workload, LeaseCaches: map[string]fleet.LeaseCache{}}
 	for i, part := range parts {
-		if !part.Start.Equal(all.Start) || len(part.Acts) != 1 || part.Acts[0].Case != all.Acts[0].Case {
-			return nil, errors.New("the parts differ in their start, or in their case")
+		if !part.Start.Equal(all.Start) || !slices.EqualFunc(part.Acts, all.Acts, func(a, b Act) bool { return a.Case == b.Case }) {
+			return nil, errors.New("the parts differ in their start, or in their cases")
 		}
 		for _, load := range part.Loads {
 			if slices.ContainsFunc(all.Loads, func(l fleet.Load) bool { return l.Part == load.Part }) {
@@ -58,9 +64,10 @@ func Merge(parts []Played) (*Report, error) {
 			}
 			all.Loads = append(all.Loads, load)
 		}
-		if i > 0 {
-			all.Acts[0].join(part.Acts[0])
+		for j := 0; i > 0 && j < len(all.Acts); j++ {
+			all.Acts[j].join(part.Acts[j])
 		}
+		all.Stale.Add(part.Stale...)
 		all.Early = all.Early.with(part.Early)
 		for apiserver, cache := range part.LeaseCaches {
 			known := all.LeaseCaches[apiserver]

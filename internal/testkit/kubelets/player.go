@@ -28,6 +28,8 @@ type player struct {
 	nodes    *fleet.Fleet
 	operator *operator.Operator
 	meter    *plane.Meter
+	// agree returns when all parts are to begin a case. It is nil if there are no others.
+	agree func(ctx context.Context, nextCase int) (time.Time, error)
 
 	gauges  *plane.Gauges
 	start   time.Time
@@ -45,24 +47,29 @@ func (p *player) play(ctx context.Context, start time.Time) (_ *Report, err erro
 	if !pause.For(ctx, time.Until(start)) {
 		return nil, ctx.Err()
 	}
+	p.nodes.AwaitNotes()
 	setUp := p.take() // its times do not count, but its answers do
 	p.meter.Read()
 	p.start = cmp.Or(start, time.Now())
 	fmt.Fprintln(p.Progress, report.ProgressHeading())
 	var acts []Act
-	for _, c := range p.Cases {
+	for i, c := range p.Cases {
+		if i > 0 && p.agree != nil {
+			err = errors.Join(err, p.awaitOthers(ctx, i))
+		}
 		act, caseErr := p.playCase(ctx, c)
 		acts, err = append(acts, act), errors.Join(err, caseErr)
 	}
 	fmt.Fprintln(p.Progress, "Checking what is stored.")
-	p.nodes.Audit(ctx, p.Recovery)
+	stale := p.nodes.Audit(ctx, p.Recovery, p.Progress)
 	caches := map[string]fleet.LeaseCache{p.nodes.APIServer: p.nodes.LeaseCache(ctx)}
+	p.nodes.AwaitNotes()
 	last := len(p.seconds)
 	p.seconds.Add(last, p.take())
 	p.seconds.Add(last, verdictsOf(setUp))
 	return newReport(Played{
 		Start: p.start, Acts: acts, Loads: []fleet.Load{p.Load}, Workload: p.Workload, Seconds: p.seconds, LeaseCaches: caches,
-		Early: earlyIn(record.Record{setUp}),
+		Early: earlyIn(record.Record{setUp}), Stale: stale,
 	}), errors.Join(err, ctx.Err())
 }
 
@@ -96,12 +103,47 @@ func (p *player) record(ctx context.Context, length time.Duration) {
 		if !pause.For(ctx, time.Until(p.now().Add(time.Second))) {
 			return
 		}
-		second, sample := len(p.seconds), p.take()
-		sample.Store = p.meter.Read()
+		usage := p.meter.Read()
 		p.nodes.Balance(frontsOf(p.kit, p.gauges.Read()))
+		second, sample := len(p.seconds), p.take()
+		sample.Store = usage
 		p.seconds.Add(second, sample)
-		fmt.Fprintln(p.Progress, report.Progress(p.seconds, second))
+		fmt.Fprintln(p.Progress, report.Progress(p.seconds, second)+starvedNote(sample))
 	}
+}
+
+// backlog goes on recording while it waits for the nodes' answers.
+func (p *player) backlog(ctx context.Context) fleet.Backlog {
+	answer := make(chan fleet.Backlog, 1)
+	go func() { answer <- p.nodes.Backlog() }()
+	for ctx.Err() == nil {
+		select {
+		case backlog := <-answer:
+			return backlog
+		case <-time.After(time.Until(p.now().Add(time.Second))):
+			p.record(ctx, time.Second)
+		}
+	}
+	return <-answer
+}
+
+// awaitOthers goes on recording until all parts begin the next case.
+func (p *player) awaitOthers(ctx context.Context, nextCase int) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.Recovery+time.Minute) // since a part may have ended
+	defer cancel()
+	agreed := make(chan time.Time, 1)
+	go func() {
+		var start time.Time
+		start, err = p.agree(ctx, nextCase)
+		agreed <- start
+	}()
+	for len(agreed) == 0 && ctx.Err() == nil {
+		p.record(ctx, time.Second)
+	}
+	if start := <-agreed; err == nil {
+		p.record(ctx, start.Sub(p.now()))
+	}
+	return err
 }
 
 func (p *player) playCase(ctx context.Context, c Case) (Act, error) {
@@ -112,7 +154,7 @@ func (p *player) playCase(ctx context.Context, c Case) (Act, error) {
 	recovering, cancel := context.WithDeadline(ctx, ends.Add(p.Recovery))
 	defer cancel()
 	over := make(chan error, 1)
-	go func() { over <- p.makeTrouble(recovering, c, begins, ends) }()
+	go func() { over <- p.makeTrouble(recovering, c, begins, ends, &act.UndoSteps) }()
 
 	p.record(ctx, calm)
 	act.Before = p.gauges.Read().Since(first)
@@ -120,7 +162,7 @@ func (p *player) playCase(ctx context.Context, c Case) (Act, error) {
 	act.AtWorst = p.gauges.Read().Since(first)
 	for {
 		p.record(ctx, time.Second)
-		act.Backlog = p.nodes.Backlog()
+		act.Backlog = p.backlog(ctx)
 		if len(over) > 0 && act.Backlog.Cleared() && p.gauges.Read().AllReady() {
 			act.Recovery = p.now().Sub(ends)
 			break
@@ -136,7 +178,7 @@ func (p *player) playCase(ctx context.Context, c Case) (Act, error) {
 }
 
 // makeTrouble returns when the trouble is over and the operator has done all that they began, or when ctx ends.
-func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time) error {
+func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time, steps *operator.Steps) error {
 	if !pause.For(ctx, time.Until(begins)) {
 		return nil
 	}
@@ -179,7 +221,7 @@ func (p *player) makeTrouble(ctx context.Context, c Case, begins, ends time.Time
 	}
 	<-flood.Done()
 	if c.Rollout {
-		p.operator.UndoRollout(ctx)
+		*steps = p.operator.UndoRollout(ctx, p.Progress)
 	}
 	close(undone)
 	return errors.Join(rolloutErr, all.Wait())

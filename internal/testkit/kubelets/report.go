@@ -43,6 +43,7 @@ type Played struct {
 	Loads    []fleet.Load      `json:"loads"` // one for each part
 	Seconds  record.Record     `json:"seconds"`
 
+	Stale       fleet.Findings              `json:"stale_at_the_end"`
 	Early       Early                       `json:"early"`
 	LeaseCaches map[string]fleet.LeaseCache `json:"lease_caches"` // by apiserver, of those that were watched
 }
@@ -75,6 +76,7 @@ func newReport(o Played) *Report {
 		r.check(report.Promise, "each rollout is undone", fmt.Sprint(undo.Stored, " of ", undo.Offered), undo.Stored == undo.Offered)
 	}
 	r.checkFlow(report.Gate, record.Leases, 0.9999, judged, 25*time.Millisecond)
+	r.checkOwnCores(flood)
 	if slices.ContainsFunc(o.Loads, func(l fleet.Load) bool { return l.QuietRate > 0 }) {
 		r.checkFlow(report.Target, record.Quiet, 0.999, r.QuietP99, 100*time.Millisecond)
 	}
@@ -114,6 +116,9 @@ func (r *Report) WriteText(w io.Writer) error {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			fmt.Fprintf(table, "%s\t%q\n", humanize.Comma(counts[name]), name)
 		}
+	}
+	for _, finding := range r.Stale {
+		fmt.Fprintf(table, "STALE\t%v\n", finding)
 	}
 	for _, wrong := range r.Seconds.Wrong() {
 		fmt.Fprintf(table, "WRONG\t%q\n", wrong)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
@@ -63,7 +64,7 @@ func (o *Rollout) validatePods() error {
 		return fmt.Errorf("a node can have 0 to %d pods", mostPods)
 	case !(o.Workload.CrashingShare > 0 && o.Workload.CrashingShare <= 1):
 		return errors.New("the share of pods that crash must be above 0, and at most 1")
-	case o.Workload.Mounts < 1 || o.Workload.Mounts > mostMounts:
+	case o.Workload.Mounts < 1 || o.Workload.CrashingMounts < 0 || max(o.Workload.Mounts, o.Workload.CrashingMounts) > mostMounts:
 		return fmt.Errorf("a pod can mount 1 to %d pairs of a ConfigMap and a Secret", mostMounts)
 	case pods.LongestBackoff < time.Second:
 		return errors.New("a crashing pod's longest delay must be at least 1s")
@@ -115,7 +116,7 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 		Workload: o.Workload, Load: o.Load, Admin: admin, UserConfig: user, DialFront: nodes.Dial,
 	}}
 	fmt.Fprintf(o.Progress, "Registering %d nodes.\n", o.Load.Nodes)
-	err = nodes.Join(ctx)
+	err = nodes.Join(ctx, o.Progress)
 	if err == nil && o.hasPods() {
 		err = p.startPods(ctx)
 	}
@@ -134,15 +135,37 @@ func (o *Rollout) join(ctx context.Context, kit *plane.Kit, apiserver plane.Addr
 func frontsOf(kit *plane.Kit, readings plane.Readings) (fronts []fleet.Front) {
 	for server, address := range kit.Fronts() {
 		reading, read := readings[server]
-		fronts = append(fronts, fleet.Front{Address: address, Unready: read && !reading.Ready, Connections: reading.Connections})
+		fronts = append(fronts, fleet.Front{Address: address, Unready: read && !reading.Ready || reading.Declines, Connections: reading.Connections})
 	}
 	return fronts
+}
+
+// keepBalancing is for the time before the cases. A balancer with no news deals connections out in turn, and so would keep those that gateways send away going round.
+func (p *player) keepBalancing(ctx context.Context) (stop func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	gauges, err := p.kit.Follow(ctx, false)
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	var balancing sync.WaitGroup
+	balancing.Go(func() {
+		for pause.For(ctx, time.Second) {
+			p.nodes.Balance(frontsOf(p.kit, gauges.Read()))
+		}
+	})
+	return func() { cancel(); balancing.Wait() }, nil
 }
 
 // startPods returns once all are ready, and the nodes have sent all that they have to say of it.
 func (p *player) startPods(ctx context.Context) error {
 	began := time.Now()
 	fmt.Fprintf(p.Progress, "Starting %d pods.\n", p.Load.Nodes*p.Load.Pods.PerNode)
+	stopBalancing, err := p.keepBalancing(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopBalancing()
 	if err := p.operator.Deploy(ctx, p.Progress); err != nil {
 		return err
 	}

@@ -56,12 +56,22 @@ func (c *client) work() {
 		if c.chance(0.3) {
 			c.putAndGiveUp(key)
 		}
+	case n < 20:
+		c.swapAheadOfAPut()
 	case n < 37:
-		c.read(key)
+		c.readOrSwap(key)
 	case n == 37:
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: c.history.revision}, func(shardapi.Reply) {})
 	case c.leasing:
 		c.holdLease()
+	}
+}
+
+func (c *client) readOrSwap(key string) {
+	if c.chance(0.25) {
+		c.swap(key)
+	} else {
+		c.read(key)
 	}
 }
 
@@ -131,20 +141,24 @@ func (c *client) putAndGiveUp(key string) {
 	c.after(c.upTo(50*time.Millisecond), func() {
 		if cancel() {
 			c.note("write canceled")
-			c.read(key)
+			c.readOrSwap(key)
 		}
 	})
 }
 
 // put writes a value that no other write has, and calls then if that succeeds.
 func (c *client) put(key string, lease int64, then func()) (cancel func() bool) {
-	value := fmt.Sprintf("%d-%d-%*s", c.id, c.lastSeq+1, pick(c.world, 1, 1, 1, 700), "")
+	value := c.nextValue()
 	check := c.history.beginPut(key, value)
 	return c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
 		if check(r); r.Code == shardapi.OK {
 			then()
 		}
 	})
+}
+
+func (c *client) nextValue() string {
+	return fmt.Sprintf("%d-%d-%*s", c.id, c.lastSeq+1, pick(c.world, 1, 1, 1, 700), "")
 }
 
 // holdLease takes a lease, ties a key to it, renews it for a while and lets it go.

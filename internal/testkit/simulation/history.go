@@ -221,7 +221,7 @@ func (h *history) beginPut(key, value string) func(shardapi.Reply) {
 // beginRead returns the check of a linearizable read's answer. It must show all that any
 // replica had applied when it began, since a watcher may have seen that. It settles the puts of its own key.
 func (h *history) beginRead(key string) func(shardapi.Reply) {
-	return h.beginSettling(key, h.doubted[key])
+	return ofPage(h.beginSettling(key, h.doubted[key]))
 }
 
 // beginWideRead is beginRead for one that settles the puts of every key, as a list does.
@@ -230,31 +230,36 @@ func (h *history) beginWideRead(key string) func(shardapi.Reply) {
 	for _, other := range slices.Sorted(maps.Keys(h.doubted)) {
 		doubted = append(doubted, h.doubted[other]...)
 	}
-	return h.beginSettling(key, doubted)
+	return ofPage(h.beginSettling(key, doubted))
 }
 
-func (h *history) beginSettling(key string, doubted []string) func(shardapi.Reply) {
-	floor := h.revision
+func ofPage(check func(int64, *etcdserverpb.RangeResponse)) func(shardapi.Reply) {
 	return func(r shardapi.Reply) {
-		if r.Code == shardapi.Resend {
-			return
+		if r.Code != shardapi.Resend {
+			check(r.Revision, parsePage(r))
 		}
+	}
+}
+
+func (h *history) beginSettling(key string, doubted []string) func(revision int64, found *etcdserverpb.RangeResponse) {
+	floor := h.revision
+	return func(revision int64, found *etcdserverpb.RangeResponse) {
 		var got version
-		for _, kv := range parsePage(r).Kvs {
+		for _, kv := range found.Kvs {
 			got = version{kv.ModRevision, string(kv.Value)}
 		}
-		if r.Revision < floor || got != h.valueAt(key, r.Revision) {
-			violated("stale read: %s is %.12q at revision %d, though the read began after revision %d", key, got.value, r.Revision, floor)
+		if revision < floor || got != h.valueAt(key, revision) {
+			violated("stale read: %s is %.12q at revision %d, though the read began after revision %d", key, got.value, revision, floor)
 		}
 		for _, value := range doubted {
-			if at := h.revisionOf[value]; at > r.Revision {
-				violated("a read at revision %d did not settle %.12q, which is at revision %d", r.Revision, value, at)
+			if at := h.revisionOf[value]; at > revision {
+				violated("a read at revision %d did not settle %.12q, which is at revision %d", revision, value, at)
 			} else if at == 0 && !h.refused[value] {
 				h.refused[value] = true
 				h.note("write settled as absent")
 			}
 		}
-		h.note("read answered", "revision", r.Revision)
+		h.note("read answered", "revision", revision)
 	}
 }
 

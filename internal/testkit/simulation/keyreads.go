@@ -101,7 +101,7 @@ func (p *process) answerOnceRun(r request, held int64, runThrough uint64, deadli
 
 // nameKeys leaves some puts unnamed, so that they go the way of a range delete or a Revoke.
 func nameKeys(received *proposer.Batch, put *etcdwire.Request) {
-	if crc32.ChecksumIEEE(put.Ops[0].Value)%8 != 0 {
+	if crc32.ChecksumIEEE(put.FirstPut().Value)%8 != 0 {
 		received.NameKeys(put)
 	}
 }

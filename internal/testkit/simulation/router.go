@@ -91,7 +91,7 @@ func (r *router) connect(p *process) *connection {
 			r.hear(c, frames)
 		}
 	}}
-	c.Conn = c.down
+	c.Conn, c.Reread = c.down, func(s *proposer.FailedSwap) { p.reread(c, s) }
 	p.routers = append(p.routers, c)
 	return c
 }
@@ -153,7 +153,8 @@ func (r *router) submitFor(op shardapi.Op, body []byte, timeout time.Duration, c
 	deadline := time.Time{}.Add(r.now + timeout)
 	c.line = r.line
 	r.line.send(func() {
-		r.writer.Submit(&session.Write{Op: op, Body: body, Deadline: deadline, Ticket: admission.Ticket{Level: admission.Normal, Cost: cost}, Caller: c}, nil, r.now)
+		c.write = session.Write{Op: op, Body: body, Deadline: deadline, Ticket: admission.Ticket{Level: admission.Normal, Cost: cost}, Caller: c}
+		r.writer.Submit(&c.write, nil, r.now)
 		r.writer.Pump(r.now)
 		r.finish()
 	})
@@ -175,6 +176,7 @@ func (r *router) finish() {
 
 type caller struct {
 	line     *line
+	write    session.Write
 	done     func(shardapi.Reply)
 	late     func(shardapi.Reply) // if it is set, it gets the outcome that comes after the caller has given up
 	returned bool                 // at its own end of the line

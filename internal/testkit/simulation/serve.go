@@ -90,6 +90,7 @@ func (p *process) takeWrites(c *connection) {
 			if p.store.Progress() != nil && p.store.Progress().Edition.Number > 0 {
 				p.proposer.Mirrors(p.mirrors(), p.monotonic())
 			}
+			received.SettlesFailedSwaps = p.store.Progress() == nil && p.settlesByKey()
 			p.proposer.Enqueue(&c.Router, &received, p.monotonic())
 		}
 	}
@@ -113,7 +114,7 @@ func (p *process) takeWrites(c *connection) {
 			pass()
 		}
 		received.Add(&c.Router, &w)
-		if r := new(etcdwire.Request); w.Command.Op == shardapi.OpPut && r.ParseCommand(&w.Command) == nil {
+		if r := new(etcdwire.Request); (w.Command.Op == shardapi.OpPut || w.Command.Op == shardapi.OpTxn) && r.ParseCommand(&w.Command) == nil {
 			received.NameLeases(r)
 			nameKeys(&received, r)
 		}

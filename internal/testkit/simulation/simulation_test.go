@@ -21,7 +21,7 @@ var (
 
 func TestSeeds(t *testing.T) {
 	runSeeds(t, Run, "write acknowledged", "write in doubt", "write canceled", "write settled as absent", "connection lost", "read answered", "lease expired", "snapshot received", "disk error", "growth", "shrinking", "move", "step: hand-over", "step: remove", "old cluster file", "sealed", "old sealed copy",
-		"read by key", "read past others' writes", "write overtaken by key")
+		"read by key", "read past others' writes", "write overtaken by key", "failed swap settled by the leader", "failed swap left to its router")
 }
 
 func TestStriped(t *testing.T) {

@@ -61,3 +61,9 @@ func WithoutSuccess(txn []byte) (rest []byte) {
 	}
 	return rest
 }
+
+// Succeeded reads that field of a TxnResponse.
+func Succeeded(response []byte) bool {
+	value, _ := Int(response, 2)
+	return value != 0
+}

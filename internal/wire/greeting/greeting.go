@@ -13,15 +13,20 @@ import (
 // Handshakes that have waited this long to begin get one place in so many, so that a steady stream of newer ones cannot starve them.
 const overdueAfter, overdueEvery = 2 * time.Second, 8
 
+// sweepStep is about as many dials as a node with pods makes.
+const sweepStep = 48
+
 // Places let only so many handshakes compute at once.
 //
-// A handshake that has begun comes first, and then the newest. The nodes of a gateway that has gone all dial at once, for each of their watches, and
-// dial again when a renewal falls due before one of these has finished. So the newest are the renewals. See journal/gateway-faults.md.
+// A handshake that has begun comes first. The nodes of a gateway that has gone all dial at once, for each of their watches, and dial again when a renewal
+// falls due before one of these has finished. So every other place goes to the newest, which are the renewals (journal/gateway-faults.md).
+// The rest go to a sweep from the newest to the oldest, which skips most: one node's dials come together, and it needs only one (journal/reconnecting-nodes.md).
 type Places struct {
 	mu           sync.Mutex
 	free         int
-	begun, fresh list.List // of *Greeting, the next first
-	turns        int       // that fresh ones have had
+	begun, fresh list.List     // of *Greeting, the next first
+	turns        int           // that fresh ones have had
+	swept        *list.Element // the fresh one at which the sweep goes on, unless it has left
 	spares       spares
 }
 
@@ -99,11 +104,8 @@ func (g *Greeting) Leave() {
 	g.placed = false
 	p.dropSparesLocked()
 	queue, first := &p.begun, p.begun.Front()
-	if oldest := p.fresh.Back(); first == nil && oldest != nil {
-		queue, first, p.turns = &p.fresh, p.fresh.Front(), p.turns+1
-		if p.turns%overdueEvery == 1 && time.Since(oldest.Value.(*Greeting).since) >= overdueAfter {
-			first = oldest
-		}
+	if first == nil && p.fresh.Len() > 0 {
+		queue, first = &p.fresh, p.nextFreshLocked()
 	}
 	if first == nil {
 		p.free++
@@ -112,6 +114,35 @@ func (g *Greeting) Leave() {
 	next := queue.Remove(first).(*Greeting)
 	next.placed = true
 	next.called <- nil
+}
+
+func (p *Places) nextFreshLocked() *list.Element {
+	p.turns++
+	switch oldest := p.fresh.Back(); {
+	case p.turns%overdueEvery == 1 && time.Since(oldest.Value.(*Greeting).since) >= overdueAfter:
+		return oldest
+	case p.turns%2 == 1:
+		return p.fresh.Front()
+	}
+	at := p.swept
+	if at == nil || at.Next() == nil { // as for one that has left
+		at = p.fresh.Front()
+	}
+	for range sweepStep {
+		if at = at.Next(); at == nil {
+			p.swept = nil
+			return p.fresh.Front()
+		}
+	}
+	p.swept = at.Next()
+	return at
+}
+
+// Waiting returns how many handshakes DropOldest could end.
+func (p *Places) Waiting() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.fresh.Len()
 }
 
 // DropOldest ends the handshake that has waited longest to begin, if there is one. Its node has most likely dialled again.

@@ -103,3 +103,37 @@ func TestOnOneCoreACrowdWaitsForPlacesAndNotForTheCore(t *testing.T) {
 		t.Errorf("at most %d of %d handshakes waited for a place", mostWaiting, crowd)
 	}
 }
+
+// Taking the newest alone would need nearly all 10,000 handshakes.
+func TestEachNodeOfACrowdSoonGetsOneOfItsHandshakes(t *testing.T) {
+	const nodes, dials = 200, 50
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPlaces(1)
+		first := p.Greet(nil)
+		if first.enter() != nil {
+			t.Fatal("a free place was refused")
+		}
+		connected, made, needed := map[int]bool{}, 0, 0
+		for i := range nodes * dials {
+			go func() {
+				g := p.Greet(nil)
+				defer g.Leave()
+				if g.enter() == nil {
+					made++
+					if !connected[i/dials] {
+						connected[i/dials], needed = true, made
+					}
+				}
+			}()
+			synctest.Wait()
+		}
+		if waiting := p.Waiting(); waiting != nodes*dials {
+			t.Errorf("%d wait", waiting)
+		}
+		first.Leave()
+		synctest.Wait()
+		if len(connected) != nodes || needed > 3*nodes || made != nodes*dials {
+			t.Errorf("%d nodes were connected after %d of %d handshakes", len(connected), needed, made)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"net"
 	"time"
 )
 
@@ -40,4 +41,15 @@ func Maintain(ctx context.Context, target Target, config *tls.Config, hello func
 		case <-time.After(redialEvery * time.Duration(1+min(failures/100, 4))):
 		}
 	}
+}
+
+// Knock reports whether a new TCP connection to target opens. That takes one packet each way, and no work of the target's process.
+func Knock(ctx context.Context, target Target) bool {
+	address, there, release := target.Locate(ctx)
+	defer release()
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(there, "tcp", address)
+	if err == nil {
+		_ = socket.Close() // nothing was written
+	}
+	return err == nil
 }

@@ -11,3 +11,6 @@ func (w *Write) LastAttempt() time.Duration {
 	}
 	return p.roundTrip
 }
+
+// Settled reports whether a write that has ended is a swap that failed, and whose reply is that of a linearizable read of its keys.
+func (w *Write) Settled() bool { return w.progress.settled }

@@ -91,6 +91,7 @@ type progress struct {
 	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
 	missed  bool // a read has overtaken it, or an answer of its caller's was of no use to it
 	inDoubt bool // an earlier attempt was given up without an answer
+	settled bool // see Write.Settled
 }
 
 // command returns a numbered write as it is sent.

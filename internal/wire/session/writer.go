@@ -405,6 +405,9 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
+	if p.settled = a.Settled != 0; p.settled {
+		w.HearStamp(conn, a.Term, a.Settled, now)
+	}
 	if code == shardapi.Overtaken {
 		w.overtaken(write, a.Reply.Body, now)
 	}

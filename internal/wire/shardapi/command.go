@@ -88,6 +88,8 @@ type Reply struct {
 	// to handle: keys scanned, copied and deleted, and the reply. With Underpriced, it is what it would take.
 	Work int
 	Body []byte
+	// Pieces, unless it is nil, has the events that Body lacks. It is never sent.
+	Pieces *Pieces
 }
 
 // Append appends the reply's encoding to b. The body runs to the end of the message.

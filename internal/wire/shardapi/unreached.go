@@ -28,10 +28,23 @@ func Only(id uint64) Unreached { return Unreached(roster.Bit(id)) }
 // Append appends the encoding to b.
 func (u Unreached) Append(b []byte) []byte { return codec.AppendUint(b, uint64(u)) }
 
-// ParseUnreached decodes what Unreached.Append wrote.
-func ParseUnreached(b []byte) (Unreached, error) {
+// A Complaint is what a FrameUnreached carries. A replica before cluster version 11 reads only its first field, and a router sends only that.
+type Complaint struct {
+	Unreached Unreached
+	Cut       Unreached // those of them to which no new connection opens either
+}
+
+// Append appends the encoding to b.
+func (c Complaint) Append(b []byte) []byte { return c.Cut.Append(c.Unreached.Append(b)) }
+
+// ParseComplaint decodes what Complaint.Append or Unreached.Append wrote.
+func ParseComplaint(b []byte) (Complaint, error) {
 	r := codec.NewReader(b)
-	return Unreached(r.Uint()), r.Err()
+	c := Complaint{Unreached: Unreached(r.Uint())}
+	if r.Len() > 0 {
+		c.Cut = Unreached(r.Uint())
+	}
+	return c, r.Err()
 }
 
 // Present answers a RollCall.

@@ -219,6 +219,7 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 		return failure(shardapi.Malformed), true
 	}
 	body = append(body[:total], tail...)
-	reply.Body = body
-	return result{Reply: reply, buffer: buffer}, true
+	r := result{Reply: reply, buffer: buffer, packedBytes: len(reply.Body)}
+	r.Body = body
+	return r, true
 }

@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,6 +29,10 @@ type Read struct {
 	Bulk bool
 	// A bulk read ForFeed stands in for a feed. It is paced as one, or it would never gain on the writes.
 	ForFeed bool
+	// LikelyBytes, unless it is 0, is about the size of a bulk read's reply on the link.
+	LikelyBytes int
+	// LinkBytes, if set, is given that size by Borrow. It is for a read of one group.
+	LinkBytes *int
 	// A Settled read has its revision from the ordering group, so a follower's answer is as good as the leader's.
 	Settled bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.
@@ -43,6 +48,8 @@ type Read struct {
 	Urges <-chan int64
 	// Fed, if set, is shared by the reads of one feed, and lets replicas leave out values that the router holds.
 	Fed *held.Fed
+	// InPieces lets a striped shard answer OpChanges with shardapi.Pieces. Their Release then takes the place of recycling.
+	InPieces bool
 	// Stripe, unless it is zero, narrows a striped shard's read to one stripe's keys.
 	Stripe Stripe
 
@@ -60,14 +67,18 @@ func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply { return c.rea
 // Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
 func (c *Client) Borrow(ctx context.Context, q Read) (shardapi.Reply, *link.Buffer) {
 	r := c.read(ctx, q)
+	if q.LinkBytes != nil {
+		*q.LinkBytes = cmp.Or(r.packedBytes, len(r.Body))
+	}
 	return r.Reply, r.buffer
 }
 
 // A result is a reply, and the buffer that its body is in or nil.
 type result struct {
 	shardapi.Reply
-	buffer *link.Buffer
-	refers bool // it answers gets, and may have references to held values
+	buffer      *link.Buffer
+	packedBytes int  // of a page that has been unpacked
+	refers      bool // it answers gets, and may have references to held values
 }
 
 func failure(code shardapi.Code) result { return result{Reply: shardapi.Reply{Code: code}} }
@@ -171,10 +182,11 @@ func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Rea
 
 // A question is a read that has been put to a replica. It must be forgotten.
 type question struct {
-	target *replica
-	line   *readLine
-	id     uint64
-	answer <-chan result
+	target  *replica
+	line    *readLine
+	purpose link.Purpose
+	id      uint64
+	answer  <-chan result
 }
 
 // send needs room in answer for one result.
@@ -185,7 +197,7 @@ func (c *Client) send(target *replica, q Read, answer chan result) question {
 
 func (c *Client) sendOn(line *readLine, purpose link.Purpose, target *replica, q Read, answer chan result) question {
 	line.load.Add(1)
-	return question{target, line, line.send(c, target, purpose, q, answer), answer}
+	return question{target, line, purpose, line.send(c, target, purpose, q, answer), answer}
 }
 
 func (q question) forget() {
@@ -199,7 +211,7 @@ func (c *Client) await(ctx context.Context, asked question, routes *routes, q Re
 	for target := asked.target; ; {
 		select {
 		case revision := <-urged.revisions:
-			urged.ask(c, target, q, revision)
+			urged.ask(c, asked, revision)
 		case reply := <-urged.answer:
 			if reply.Code == shardapi.Resend {
 				return failure(shardapi.Resend)

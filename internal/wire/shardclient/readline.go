@@ -49,8 +49,8 @@ func (ls *readLines) load() (reads int32) {
 
 func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 	switch {
-	case q.ForFeed:
-		return &r.chase, link.Feed
+	case q.ForFeed: // a replica pushes for one read on a connection, and a reader that is full holds that up
+		return r.chases.pick(1), link.Feed
 	case q.Bulk:
 		return r.bulk.pick(1), link.Bulk
 	case q.Op == shardapi.OpChanges && !q.Linearizable:

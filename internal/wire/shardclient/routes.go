@@ -23,9 +23,11 @@ type replica struct {
 	hangUp   func()
 	contact  contact
 	dialedAt time.Duration // since when it has been dialed, while it has no connection
+	knocks   knocks
 
 	reads, bulk readLines
-	feed, chase readLine
+	chases      readLines
+	feed        readLine
 }
 
 // A contact is what has been heard on the current write connection to a replica.

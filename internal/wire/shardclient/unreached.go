@@ -138,12 +138,16 @@ func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (ca
 // complainLocked runs at each of the housekeeper's ticks.
 func (c *Client) complainLocked(now time.Duration) {
 	call, unreached := c.lookout.look(c.replicas, c.writer.HasWork(), now)
+	knock, cut := c.lookout.knock(c.replicas, call != 0, now)
 	for _, r := range c.replicas {
+		if knock.Has(r.id) {
+			c.knockAt(r)
+		}
 		if call.Has(r.id) {
 			r.contact.conn.Send(shardapi.FrameUnreached, shardapi.RollCall.Append)
 		}
 		if unreached != 0 && r.contact.conn != nil && !unreached.Has(r.id) {
-			r.contact.conn.Send(shardapi.FrameUnreached, unreached.Append)
+			r.contact.conn.Send(shardapi.FrameUnreached, shardapi.Complaint{Unreached: unreached, Cut: cut & unreached}.Append)
 		}
 	}
 }

@@ -19,6 +19,8 @@ type scene struct {
 	delay    func(id uint64) time.Duration // of a frame, one way
 	deafAt   time.Duration                 // if set, nothing that the router sends from then on reaches the leader
 	runs     func() bool                   // whether one of the router's goroutines has a core just now
+	opens    func() bool                   // whether a knock is answered, if it is set
+	cut      shardapi.Unreached            // at the last look
 	inFlight [4][]frame                    // by replica, to the router
 }
 
@@ -61,6 +63,11 @@ func (s *scene) play(span time.Duration) (shardapi.Unreached, time.Duration) {
 		}
 		tickAt = s.now + tick
 		call, unreached := s.look(s.replicas, s.writing, s.now)
+		var knock shardapi.Unreached
+		knock, s.cut = s.knock(s.replicas, call != 0, s.now)
+		for i := 0; i < knocksAtOnce && knock.Has(1) && s.opens != nil; i++ {
+			s.replicas[0].knocks.answered = s.opens() || s.replicas[0].knocks.answered
+		}
 		if unreached != 0 {
 			return unreached, s.now - began
 		}
@@ -80,10 +87,10 @@ func (s *scene) silence(id uint64) time.Duration {
 	return s.now - s.deafAt
 }
 
-// holdUntil keeps back what one replica sends until a time.
-func (s *scene) holdUntil(held uint64, end time.Duration) {
+// holdUntil keeps back what the leader sends until a time.
+func (s *scene) holdUntil(end time.Duration) {
 	s.delay = func(id uint64) time.Duration {
-		if id != held {
+		if id != 1 {
 			return 0
 		}
 		return max(end-s.now, 0)
@@ -94,13 +101,39 @@ func TestACutIsReportedAsSoonEachTime(t *testing.T) {
 	for writing, within := range map[bool]time.Duration{true: 350 * time.Millisecond, false: 1500 * time.Millisecond} {
 		s := newScene(writing)
 		for range 5 {
-			s.holdUntil(1, s.now+2*time.Second)
+			s.holdUntil(s.now + 2*time.Second)
 			if unreached, took := s.play(2 * time.Second); unreached != 1<<1 || took > within {
 				t.Errorf("writing %v: the complaint is of %b, after %v", writing, unreached, took)
 			}
 			for end := s.now + 5*time.Second; s.now < end; {
 				s.play(end - s.now)
 			}
+		}
+	}
+}
+
+func TestTheFirstComplaintTellsACutFromLostPackets(t *testing.T) {
+	const stalls = 300
+	for _, c := range []struct {
+		loss        float64 // of a knock or its answer
+		least, most int
+	}{{1, stalls, stalls}, {0.2, 0, 1}, {0, 0, 0}} {
+		s, cuts := newScene(true), 0
+		s.opens = func() bool { return rand.Float64() >= c.loss }
+		for range stalls {
+			s.holdUntil(s.now + 600*time.Millisecond)
+			if unreached, took := s.play(time.Second); unreached != 1<<1 || took > 350*time.Millisecond {
+				t.Fatalf("the complaint is of %b, after %v", unreached, took)
+			}
+			if s.cut.Has(1) {
+				cuts++
+			}
+			for end := s.now + time.Second; s.now < end; {
+				s.play(end - s.now)
+			}
+		}
+		if cuts < c.least || cuts > c.most {
+			t.Errorf("with a loss of %v, %d stalls of %d were taken for cuts", c.loss, cuts, stalls)
 		}
 	}
 }
@@ -194,11 +227,11 @@ func TestAStarvedRouterDoesNotComplain(t *testing.T) {
 func TestALeaderMayStallForAsLongAsItsFollowersWouldWait(t *testing.T) {
 	s := newScene(true)
 	s.slack = time.Second
-	s.holdUntil(1, 1200*time.Millisecond)
+	s.holdUntil(1200 * time.Millisecond)
 	if unreached, took := s.play(3 * time.Second); unreached != 0 {
 		t.Errorf("it complains after %v", took)
 	}
-	s.holdUntil(1, time.Hour)
+	s.holdUntil(time.Hour)
 	if unreached, _ := s.play(1400 * time.Millisecond); unreached != 1<<1 {
 		t.Errorf("the complaint is of %b", unreached)
 	}

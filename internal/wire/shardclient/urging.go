@@ -10,10 +10,9 @@ type urging struct {
 }
 
 // ask has the replica reach a revision. It uses the read's own connection, so that none is dialed for this.
-func (u *urging) ask(c *Client, target *replica, q Read, revision int64) {
-	line, purpose := target.lineFor(q)
+func (u *urging) ask(c *Client, read question, revision int64) {
 	u.revisions, u.answer = nil, make(chan result, 1)
-	u.asked = c.sendOn(line, purpose, target, Read{Op: shardapi.OpRevision, MinRevision: revision}, u.answer)
+	u.asked = c.sendOn(read.line, read.purpose, read.target, Read{Op: shardapi.OpRevision, MinRevision: revision}, u.answer)
 }
 
 // forget ends the question that is under way, if there is one, and readies the urging for the read's next.

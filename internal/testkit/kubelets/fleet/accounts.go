@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"golang.org/x/sync/errgroup"
 	authenticationv1 "k8s.io/api/authentication/v1"
 	corev1 "k8s.io/api/core/v1"
 	rbacv1 "k8s.io/api/rbac/v1"
@@ -51,6 +52,20 @@ func (f *Fleet) grantRights(ctx context.Context) (err error) {
 	}
 	return errors.Join(err, Grant(ctx, f.Admin, proxyAccount, "system:node-proxier"), Grant(ctx, f.Admin, agentAccount, "drill-agent",
 		rbacv1.PolicyRule{APIGroups: []string{"*"}, Resources: []string{"*"}, Verbs: []string{"get", "list", "watch"}}))
+}
+
+// identifyAll comes before any node registers. Its tokens all come from the administrator's one apiserver, whose delays are not the nodes'.
+func (f *Fleet) identifyAll(ctx context.Context) ([]Identity, error) {
+	identities := make([]Identity, f.Nodes)
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(f.Joining)
+	for i := range identities {
+		all.Go(func() (err error) {
+			identities[i], err = f.identify(ctx, f.NodeName(i))
+			return err
+		})
+	}
+	return identities, all.Wait()
 }
 
 // identify makes the credentials of a node's programs.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -90,13 +91,14 @@ func (f *Fleet) seeReadiness(object metav1.Object) {
 	}
 }
 
-// Audit first gives the nodes' watches and statuses up to that long to agree with the store. It then stops the writes, and checks that
+// Audit first gives the nodes' watches and statuses up to that long to agree with the store, and returns those that do not.
+// It then stops the writes, and checks that
 // the store has each that was acknowledged and none that was refused, and that the watches brought them. Flood must have returned.
-func (f *Fleet) Audit(ctx context.Context, patience time.Duration) {
+func (f *Fleet) Audit(ctx context.Context, patience time.Duration, progress io.Writer) Findings {
 	f.stopUpdating()
 	f.inEachCrew(func(c *crewProcess) error { return c.call("StopChanges", struct{}{}, nil) })
 	f.updating.Wait()
-	f.auditWatches(ctx, patience)
+	stale := f.auditWatches(ctx, patience, progress)
 	f.inEachCrew(func(c *crewProcess) error { return c.call("StopWriting", struct{}{}, nil) })
 	for i := range f.marked {
 		f.marked[i].Store(true) // it renews no more, so it may be marked
@@ -119,6 +121,7 @@ func (f *Fleet) Audit(ctx context.Context, patience time.Duration) {
 		}
 		f.inEachCrew(func(c *crewProcess) error { return c.call("Audit"+what, listed[c], nil) })
 	}
+	return stale
 }
 
 func (f *Fleet) undelivered() Owed {

@@ -60,19 +60,17 @@ func (b *balancer) dial(ctx context.Context, network, _ string) (conn net.Conn, 
 	return nil, err
 }
 
-// Balance tells the nodes' load balancer what has been seen of the fronts.
+// Balance tells the nodes' load balancer what has been seen of the fronts. The crews hear of it at the next Take.
 func (f *Fleet) Balance(fronts []Front) {
 	f.balancer.update(fronts, 1)
-	f.inEachCrew(func(c *crewProcess) error { return c.call("Balance", fronts, nil) })
+	for _, c := range f.crews {
+		c.mu.Lock()
+		c.news.Fronts = fronts
+		c.mu.Unlock()
+	}
 }
 
 // Dial connects as a node would.
 func (f *Fleet) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	return f.balancer.dial(ctx, network, address)
-}
-
-// Balance must follow Join.
-func (c *Crew) Balance(fronts []Front, _ *struct{}) error {
-	c.balancer.update(fronts, c.crewCount())
-	return nil
 }

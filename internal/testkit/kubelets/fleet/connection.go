@@ -59,7 +59,7 @@ func (c *Crew) connect(program string, as Credentials) (*connection, error) {
 		secured.NextProtos = []string{"http/1.1"}
 	}
 	sockets := utilnet.SetTransportDefaults(&http.Transport{TLSClientConfig: secured, DialContext: c.balancer.dial})
-	client := &http.Client{Transport: transport.NewUserAgentRoundTripper(program+"/drill", sockets)}
+	client := &http.Client{Transport: transport.NewUserAgentRoundTripper(program+"/drill", notingTransport{sockets})}
 	if as.Token != "" {
 		client.Transport = transport.NewBearerAuthRoundTripper(as.Token, client.Transport)
 	}

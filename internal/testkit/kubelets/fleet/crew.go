@@ -64,16 +64,17 @@ type Orders struct {
 func (o *Orders) share() float64 { return float64(len(o.Identities)) / float64(o.Nodes) }
 
 // Join registers the nodes, which then renew their Leases.
-func (c *Crew) Join(o Orders, _ *struct{}) error {
+func (c *Crew) Join(o Orders, times *JoinTimes) error {
 	c.Orders, c.nodes = o, make([]*node, len(o.Identities))
 	c.balancer.update(o.Fronts, o.crewCount())
 	renewEvery := c.RenewEvery
 	if o.Probes {
 		renewEvery /= time.Duration(nodesPerCrew / o.crewSize()) // so that fewer probes give as many times
 	}
-	if o.Probes || o.Pods.PerNode == 0 {
-		prepareHeap(len(c.nodes) * (1 + o.Pods.PerNode))
+	if o.Pods.PerNode == 0 {
+		prepareHeap(leastHeapBytes + len(c.nodes)*heapBytesEach)
 	}
+	clock := &joinClock{times: JoinTimes{}}
 	group, joins := errgroup.WithContext(c.watches)
 	group.SetLimit(o.Joining / o.crewsJoining())
 	for i, identity := range o.Identities {
@@ -83,11 +84,13 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 				return err
 			}
 			c.nodes[i] = n
+			lap := clock.start()
 			if err := n.register(joins); err != nil {
 				return fmt.Errorf("register %s: %w", n.name, err)
 			}
+			lap("its Node and Lease")
 			c.writing.Go(func() { n.heartbeat.run(c.writes, renewEvery) })
-			if err := c.startPrograms(joins, n); err != nil {
+			if err := c.startPrograms(joins, n, lap); err != nil {
 				return fmt.Errorf("start %s: %w", n.name, err)
 			}
 			return nil
@@ -96,12 +99,16 @@ func (c *Crew) Join(o Orders, _ *struct{}) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	*times = clock.times
 	c.writing.Go(func() { c.objectToMarks(c.writes) })
 	return nil
 }
 
 // Begin starts the nodes' statuses, their pods' changes of readiness and the quiet namespace's Events.
 func (c *Crew) Begin(struct{}, *struct{}) error {
+	if c.Probes && c.Pods.PerNode > 0 {
+		prepareHeap(leastHeapBytes + roomToGrow*liveBytes())
+	}
 	c.writing.Go(func() { c.postStatuses(c.changes) })
 	c.writing.Go(func() { c.changeReadiness(c.changes) })
 	c.writing.Go(func() { c.sendQuietEvents(c.changes) })
@@ -140,7 +147,7 @@ func (c *Crew) Backlog(_ struct{}, b *Backlog) error {
 		b.Add(Backlog{Statuses: n.kubelet.statuses.overdue(since), Events: n.kubelet.events.overdue(since)})
 		for _, i := range n.informers.running() {
 			b.Watches++
-			if !i.isOpen() {
+			if !i.closedSince().IsZero() {
 				b.ClosedWatches++
 			}
 		}
@@ -160,6 +167,7 @@ type News struct {
 	Events                   []Sighting
 	Renewals, StoredRenewals []Sighting // at an apiserver and at the store. Their Number is a revision
 	Marks                    []Sighting // of Nodes, which were acknowledged
+	Fronts                   []Front    // or nil
 }
 
 // A Sighting is one version of a node's object.
@@ -176,6 +184,9 @@ func (s Sighting) version() version { return version{int(s.Number), s.Count} }
 
 // Exchange takes the news from the administrator's watches, and gives the notes since the last call.
 func (c *Crew) Exchange(news News, notes *Notes) error {
+	if news.Fronts != nil {
+		c.balancer.update(news.Fronts, c.crewCount())
+	}
 	for _, s := range news.Events {
 		flow := record.Events
 		if s.Quiet {

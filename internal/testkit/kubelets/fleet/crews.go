@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,6 +21,8 @@ type crewProcess struct {
 	cmd    *exec.Cmd
 	client *rpc.Client
 	probes bool // it has cores of its own
+
+	exchanging sync.Mutex // held during an exchange, so that its news stay in order
 
 	mu   sync.Mutex
 	news News // that it has not been told
@@ -57,6 +60,31 @@ func (c *crewProcess) tell(list *[]Sighting, s Sighting) {
 }
 
 func (c *crewProcess) exchange(recorder *record.Recorder) error {
+	c.exchanging.Lock()
+	defer c.exchanging.Unlock()
+	return c.exchangeLocked(recorder)
+}
+
+// exchangeWithin returns after that long at the latest. The notes of a crew that is slower are recorded when they come.
+func (f *Fleet) exchangeWithin(patience time.Duration) {
+	over := make(chan struct{})
+	go func() {
+		defer close(over)
+		f.inEachCrew(func(c *crewProcess) error {
+			if !c.exchanging.TryLock() {
+				return nil
+			}
+			defer c.exchanging.Unlock()
+			return c.exchangeLocked(&f.recorder)
+		})
+	}()
+	select {
+	case <-over:
+	case <-time.After(patience):
+	}
+}
+
+func (c *crewProcess) exchangeLocked(recorder *record.Recorder) error {
 	c.mu.Lock()
 	news := c.news
 	c.news = News{}

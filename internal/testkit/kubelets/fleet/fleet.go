@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"sync"
@@ -133,7 +134,7 @@ type Fleet struct {
 
 // Join registers the nodes, which then renew their Leases and run the pods that they get, until Audit or Close.
 // The caller must Close the fleet, also after an error.
-func (f *Fleet) Join(ctx context.Context) error {
+func (f *Fleet) Join(ctx context.Context, progress io.Writer) error {
 	ctx, f.stop = context.WithCancel(ctx)
 	f.balancer.update(f.Fronts, 1)
 	f.marked = make([]atomic.Bool, f.Nodes)
@@ -153,14 +154,24 @@ func (f *Fleet) Join(ctx context.Context) error {
 	if err := f.watchLeases(ctx); err != nil {
 		return err
 	}
+	began := time.Now()
+	identities, err := f.identifyAll(ctx)
+	if err != nil {
+		return fmt.Errorf("make the nodes' credentials: %w", err)
+	}
+	identified, times := time.Now(), make([]JoinTimes, len(f.crews))
 	var joins errgroup.Group
 	joins.SetLimit(f.crewsJoining())
 	for i, crew := range f.crews {
-		joins.Go(func() error { return f.order(ctx, crew, i*f.crewSize()) })
+		first := i * f.crewSize()
+		orders := Orders{f.Load, f.Fronts, first, identities[first:min(first+f.crewSize(), f.Nodes)], crew.probes}
+		joins.Go(func() error { return crew.call("Join", orders, &times[i]) })
 	}
 	if err := joins.Wait(); err != nil {
 		return err
 	}
+	fmt.Fprintf(progress, "Their credentials took %.1f s, and registering %.1f s. A node waited on average for %s.\n",
+		identified.Sub(began).Seconds(), time.Since(identified).Seconds(), meanJoinTimes(times, f.Nodes))
 	return f.watchAsAdmin(ctx)
 }
 
@@ -169,17 +180,6 @@ func (f *Fleet) Begin(ctx context.Context) {
 	f.inEachCrew(func(c *crewProcess) error { return c.call("Begin", struct{}{}, nil) })
 	ctx, f.stopUpdating = context.WithCancel(ctx)
 	f.updating.Go(func() { f.updateNodes(ctx) })
-}
-
-// order has a crew's nodes join.
-func (f *Fleet) order(ctx context.Context, crew *crewProcess, first int) (err error) {
-	o := Orders{f.Load, f.Fronts, first, make([]Identity, min(f.crewSize(), f.Nodes-first)), crew.probes}
-	for i := range o.Identities {
-		if o.Identities[i], err = f.identify(ctx, f.NodeName(first+i)); err != nil {
-			return err
-		}
-	}
-	return crew.call("Join", o, nil)
 }
 
 // RunAgents has an agent on each node read in a loop.
@@ -206,9 +206,15 @@ func (f *Fleet) Flood(until time.Time) {
 	f.inEachCrew(func(c *crewProcess) error { return c.call("Flood", until, nil) })
 }
 
-// Take returns all that was seen since the last call.
-func (f *Fleet) Take() record.Sample {
+// AwaitNotes returns once the next Take has all that the nodes have seen so far.
+func (f *Fleet) AwaitNotes() {
 	f.inEachCrew(func(c *crewProcess) error { return c.exchange(&f.recorder) })
+}
+
+// Take returns what was reported since the last call. It does not wait for nodes that are short of cores, so that a drill's seconds keep to the clock.
+func (f *Fleet) Take() record.Sample {
+	const patience = 300 * time.Millisecond
+	f.exchangeWithin(patience)
 	sample := f.recorder.Take()
 	for name, tally := range sample.Flows {
 		tally.LongestGap = 0 // Notes do not say when an answer came

@@ -28,19 +28,20 @@ type informer struct {
 	shortestWatch time.Duration
 	synced        chan struct{} // closed after the first list
 	stop          context.CancelFunc
-	verified      bool // by the audit, which alone uses this
+	attempt       attempt
+	audited       watchAudit
 
 	state struct {
 		sync.Mutex
-		open     bool      // it has a watch, and all the objects from before that
+		closedAt time.Time // zero while it has a watch, and all the objects from before that
 		brokenAt time.Time // if its last watch broke, and it has no new one yet
 	}
 }
 
 // start runs the informer in the background, until ctx ends or stop is called.
 func (i *informer) start(ctx context.Context) {
-	ctx, i.stop = context.WithCancel(ctx)
-	i.synced = make(chan struct{})
+	ctx, i.stop = context.WithCancel(i.attempt.follow(ctx))
+	i.synced, i.state.closedAt = make(chan struct{}), time.Now()
 	closeSynced := sync.OnceFunc(func() { close(i.synced) })
 	i.replaced = func() {
 		closeSynced()
@@ -73,11 +74,19 @@ func (i *informer) list(ctx context.Context, o metav1.ListOptions) (runtime.Obje
 }
 
 func (i *informer) countList() {
+	if i.hasListed() {
+		i.notes.count(record.Relists)
+	} else {
+		i.notes.count(FirstLists)
+	}
+}
+
+func (i *informer) hasListed() bool {
 	select {
 	case <-i.synced:
-		i.notes.count(record.Relists)
+		return true
 	default:
-		i.notes.count(FirstLists)
+		return false
 	}
 }
 
@@ -113,18 +122,20 @@ func (i *informer) noteOpen() {
 	i.endBreak(record.Stored, "")
 	i.state.Lock()
 	defer i.state.Unlock()
-	i.state.open = true
+	i.state.closedAt = time.Time{}
 }
 
 func (i *informer) noteEnd(broken bool) {
 	i.state.Lock()
 	defer i.state.Unlock()
-	if broken && i.state.open {
+	if !i.state.closedAt.IsZero() {
+		return
+	}
+	if i.state.closedAt = time.Now(); broken {
 		i.state.brokenAt = time.Now()
 		i.notes.count(record.WatchBreaks)
 		i.notes.offer(record.Resumes, i.state.brokenAt)
 	}
-	i.state.open = false
 }
 
 func (i *informer) endBreak(outcome record.Outcome, why string) {
@@ -136,10 +147,11 @@ func (i *informer) endBreak(outcome record.Outcome, why string) {
 	i.state.brokenAt = time.Time{}
 }
 
-func (i *informer) isOpen() bool {
+// closedSince returns the zero time while the watch is open.
+func (i *informer) closedSince() time.Time {
 	i.state.Lock()
 	defer i.state.Unlock()
-	return i.state.open
+	return i.state.closedAt
 }
 
 // awaitSync reports false if ctx ends before the first list.

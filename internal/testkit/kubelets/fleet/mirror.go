@@ -2,9 +2,9 @@ package fleet
 
 import (
 	"fmt"
-	"maps"
 	"strconv"
 	"sync"
+	"time"
 )
 
 // A mirror is the store of one of a node's reflectors. It checks all that it is given, and keeps only a Stamp of each object.
@@ -18,9 +18,11 @@ type mirror struct {
 	gone     func(ObjectName)
 	replaced func()
 
-	mu      sync.Mutex
-	stamps  map[ObjectName]Stamp // nil until the first list
-	version int64                // of the last list, change or bookmark
+	mu         sync.Mutex
+	stamps     map[ObjectName]Stamp // nil until the first list
+	version    int64                // of the last list, change or bookmark
+	bookmarked time.Time
+	faulted    bool // lacks has reported a wrong answer
 }
 
 func (m *mirror) wrong(format string, args ...any) {
@@ -80,7 +82,14 @@ func (m *mirror) Bookmark(version string) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.advanceLocked("a bookmark", version)
+	m.bookmarked = time.Now()
 	return nil
+}
+
+func (m *mirror) bookmarkedSince(t time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.bookmarked.After(t)
 }
 
 func (m *mirror) advanceLocked(what, version string) {
@@ -129,15 +138,46 @@ func (m *mirror) Replace(objects []any, version string) error {
 	return nil
 }
 
-// equals reports whether the mirror has just those of a resource's objects that it selects, each with the same contents.
-func (m *mirror) equals(all []Summary) bool {
-	selected := map[ObjectName]Stamp{}
-	for _, s := range all {
+// contents are the objects of one selection, at one version.
+type contents struct {
+	version int64
+	stamps  map[ObjectName]Stamp
+}
+
+func (m *mirror) selectFrom(list List) *contents {
+	c := &contents{list.Version, map[ObjectName]Stamp{}}
+	for _, s := range list.Objects {
 		if m.covers(s) {
-			selected[s.ObjectName] = s.Stamp
+			c.stamps[s.ObjectName] = s.Stamp
 		}
 	}
+	return c
+}
+
+// lacks reports whether the mirror is without a change that the store had. It may have later ones.
+// If a bookmark, a list or another change has taken it past the one that it lacks, that is a wrong answer.
+func (m *mirror) lacks(stored *contents) (lacks bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.stamps != nil && maps.Equal(m.stamps, selected)
+	differs := func(known int64, format string, args ...any) {
+		if lacks = true; m.version >= known && !m.faulted {
+			m.faulted = true
+			m.wrong("is at version %d, and %s", m.version, fmt.Sprintf(format, args...))
+		}
+	}
+	for name, want := range stored.stamps {
+		switch have, known := m.stamps[name]; {
+		case have == want, have.Revision > stored.version, !known && m.version > stored.version: // it may have changed or gone since
+		case have.Revision < want.Revision:
+			differs(want.Revision, "never brought version %d of %v", want.Revision, name)
+		default:
+			differs(0, "has %v as %+v, where the store had %+v at version %d", name, have, want, stored.version)
+		}
+	}
+	for name, have := range m.stamps {
+		if _, exists := stored.stamps[name]; !exists && have.Revision <= stored.version {
+			differs(stored.version, "still has %v, which was gone at version %d", name, stored.version)
+		}
+	}
+	return lacks || m.stamps == nil
 }

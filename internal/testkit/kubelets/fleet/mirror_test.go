@@ -48,21 +48,35 @@ func TestAMirrorJudgesWhatItsWatchBrings(t *testing.T) {
 	}
 }
 
-func TestAMirrorEqualsOnlyTheSameObjects(t *testing.T) {
+func TestAMirrorTellsBehindFromWrong(t *testing.T) {
 	altered := settings("mine", 10, 1)
 	altered.Data = map[string]string{"lost": "on the way"}
-	theirs := summarize(settings("theirs", 11, 0))
+	same, later, theirs := summarize(settings("mine", 10, 1)), summarize(settings("mine", 21, 2)), summarize(settings("theirs", 11, 0))
+	nothing := func(*mirror) error { return nil }
+	bookmark := func(m *mirror) error { return m.Bookmark("30") }
 	for name, c := range map[string]struct {
-		stored []Summary
-		equal  bool
+		bring  func(*mirror) error
+		stored List
+		lacks  bool
+		wrong  string
 	}{
-		"the same":        {[]Summary{summarize(settings("mine", 10, 1)), theirs}, true},
-		"a later version": {[]Summary{summarize(settings("mine", 21, 2))}, false},
-		"other contents":  {[]Summary{summarize(altered)}, false},
-		"a deleted one":   {[]Summary{theirs}, false},
+		"the same":                   {nothing, List{25, []Summary{same, theirs}}, false, ""},
+		"a later version":            {nothing, List{25, []Summary{later}}, true, ""},
+		"other contents":             {nothing, List{25, []Summary{summarize(altered)}}, true, "where the store had"},
+		"a deleted one":              {nothing, List{25, []Summary{theirs}}, true, ""},
+		"a bookmark past a change":   {bookmark, List{25, []Summary{later}}, true, "never brought version 21"},
+		"a bookmark past a deletion": {bookmark, List{25, nil}, true, "still has"},
+		"a bookmark before either":   {bookmark, List{35, nil}, true, ""},
+		"a change since the list":    {func(m *mirror) error { return m.Update(settings("mine", 26, 2)) }, List{25, []Summary{same}}, false, ""},
+		"a deletion since the list":  {func(m *mirror) error { return m.Delete(settings("mine", 26, 1)) }, List{25, []Summary{same}}, false, ""},
+		"a deletion that never was":  {func(m *mirror) error { return m.Delete(settings("mine", 24, 1)) }, List{25, []Summary{same}}, true, "never brought"},
+		"a change that never was":    {func(m *mirror) error { return m.Update(settings("mine", 24, 2)) }, List{25, []Summary{same}}, true, "where the store had"},
 	} {
-		if listedMirror().equals(c.stored) != c.equal {
-			t.Errorf("%s: want equal to be %v", name, c.equal)
+		m := listedMirror()
+		err := c.bring(m)
+		lacks := m.lacks(m.selectFrom(c.stored))
+		if wrong := strings.Join(m.notes.take().Wrong, "; "); err != nil || lacks != c.lacks || (wrong == "") != (c.wrong == "") || !strings.Contains(wrong, c.wrong) {
+			t.Errorf("%s: the mirror says %v, %q and %v, want %v and %q", name, lacks, wrong, err, c.lacks, c.wrong)
 		}
 	}
 }

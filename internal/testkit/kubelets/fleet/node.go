@@ -77,7 +77,7 @@ func (n *node) connect(c *Crew, identity Identity) error {
 }
 
 // startPrograms opens the node's watches, and waits until each has listed. A node without pods watches only its Node and its pods.
-func (c *Crew) startPrograms(ctx context.Context, n *node) error {
+func (c *Crew) startPrograms(ctx context.Context, n *node, lap func(step string)) error {
 	all, client := &n.informers, n.kubelet.client.RESTClient()
 	if n.proxy != nil {
 		n.kubelet.events.waiting = make(chan *podEvent, queuedEvents)
@@ -96,6 +96,7 @@ func (c *Crew) startPrograms(ctx context.Context, n *node) error {
 		if !i.awaitSync(ctx) {
 			return fmt.Errorf("it could not list %v", i.selection)
 		}
+		lap(i.resource)
 	}
 	return nil
 }

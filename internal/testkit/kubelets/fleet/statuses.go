@@ -60,6 +60,17 @@ type podStatus struct {
 	learned  time.Time // when revision was last raised
 	deleted  time.Time // when its DELETE was answered with success
 	notFound *notFound // the first 404 to a call for it since it was last found
+	failure  string    // of the last try to send it
+}
+
+func (s *podStatus) lapse() lapse {
+	switch {
+	case len(s.unsent) == 0:
+		return lapse{"sent, and the store has another", s.current.changed}
+	case s.failure == "":
+		return lapse{"not sent yet", s.unsent[0].at}
+	}
+	return lapse{"failed with " + s.failure, s.unsent[0].at}
 }
 
 type statusChange struct {
@@ -139,10 +150,13 @@ func (q *statusQueue) run(ctx context.Context) {
 		}
 		for _, update := range q.due(repair) {
 			err := q.send(ctx, update)
+			_, why := Judge(err)
 			if err != nil {
-				_, why := Judge(err)
 				q.notes.count("status calls that failed with " + why)
 			}
+			q.mu.Lock()
+			update.of.failure = why
+			q.mu.Unlock()
 		}
 	}
 }
@@ -273,9 +287,9 @@ func (q *statusQueue) overdue(since time.Time) (n int64) {
 	return n
 }
 
-// audit takes a consistent list of pods that was asked for at that time. It counts the node's pods whose status there is not the node's,
+// audit takes a consistent list of pods that was asked for at that time. It returns the node's pods whose status there is not the node's,
 // or whose deletion a 404 has held up.
-func (q *statusQueue) audit(list []Summary, asked time.Time) (stale int64) {
+func (q *statusQueue) audit(list []Summary, asked time.Time) (stale []lapse) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, listed := range list {
@@ -289,10 +303,10 @@ func (q *statusQueue) audit(list []Summary, asked time.Time) (stale int64) {
 		case s.notFound != nil && s.notFound.at.Before(asked):
 			s.notFound.refute(q.notes, listed.ObjectName, "list")
 			if s.current.stage == stopped || listed.Status != s.current.gist() {
-				stale++
+				stale = append(stale, s.lapse())
 			}
 		case listed.Status != s.current.gist():
-			stale++
+			stale = append(stale, s.lapse())
 		}
 	}
 	return stale

@@ -115,11 +115,11 @@ func TestARefusedStatusWaitsForTheNextRepair(t *testing.T) {
 		server.refusals = 1
 		q.set(podName, container{stage: running}, HealthyStatuses)
 		waitFor(repairEvery - time.Second)
-		if stale := q.audit([]Summary{summarize(&server.pod)}, time.Now()); stale != 1 || q.overdue(time.Now()) != 1 {
+		if stale := len(q.audit([]Summary{summarize(&server.pod)}, time.Now())); stale != 1 || q.overdue(time.Now()) != 1 {
 			t.Errorf("after the refusal, %d statuses are stale and %d overdue", stale, q.overdue(time.Now()))
 		}
 		waitFor(5 * time.Second)
-		stale, notes := q.audit([]Summary{summarize(&server.pod)}, time.Now()), q.notes.take()
+		stale, notes := len(q.audit([]Summary{summarize(&server.pod)}, time.Now())), q.notes.take()
 		if stale != 0 || !slices.Equal(lateness(notes), []time.Duration{repairEvery + 2*time.Second}) || len(notes.Wrong) > 0 {
 			t.Errorf("%d statuses are stale, and the notes are %v", stale, notes)
 		}
@@ -161,7 +161,7 @@ func TestA404IsNoAcknowledgement(t *testing.T) {
 					server.getErrors, server.deleteErrors = c.gets, c.deletes
 					q.set(podName, container{stage: stopped, podAccepted: time.Now(), latest: containerRun{started: time.Now(), finished: time.Now()}}, PodDeletions)
 					waitFor(repairEvery - time.Second)
-					if read == "list" && q.audit([]Summary{summarize(&server.pod)}, time.Now()) != 1 {
+					if read == "list" && len(q.audit([]Summary{summarize(&server.pod)}, time.Now())) != 1 {
 						t.Error("the pod that waits for its deletion is not stale")
 					}
 					waitFor(repairEvery - time.Second)

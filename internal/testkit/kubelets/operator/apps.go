@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"strings"
@@ -50,7 +51,7 @@ func (o *Operator) apps() []app {
 
 func (o *Operator) victim() app {
 	replicas := max(1, int(o.CrashingShare*float64(o.Load.Nodes*o.Load.Pods.PerNode)))
-	return app{o.Load.FloodNamespace(0), "checkout", replicas, o.CrashingService, !o.ReadyBetweenCrashes, o.Mounts - 1}
+	return app{o.Load.FloodNamespace(0), "checkout", replicas, o.CrashingService, !o.ReadyBetweenCrashes, cmp.Or(o.CrashingMounts, o.Mounts) - 1}
 }
 
 func (a app) meta() metav1.ObjectMeta {

@@ -36,9 +36,10 @@ const (
 type Workload struct {
 	CrashingShare       float64 `json:"crashing_share"` // of the pods. They belong to the one Deployment that gets the bad release
 	CrashingService     bool    `json:"crashing_service"`
-	ReadyBetweenCrashes bool    `json:"ready_between_crashes"` // since those pods have no readiness probe
-	Services            int     `json:"services"`              // how many of the other Deployments have one
-	Mounts              int     `json:"mounts"`                // how many ConfigMaps each pod uses, and how many Secrets
+	ReadyBetweenCrashes bool    `json:"ready_between_crashes"`     // since those pods have no readiness probe
+	Services            int     `json:"services"`                  // how many of the other Deployments have one
+	Mounts              int     `json:"mounts"`                    // how many ConfigMaps each pod uses, and how many Secrets
+	CrashingMounts      int     `json:"crashing_mounts,omitempty"` // in its place for the pods that crash, unless it is 0
 }
 
 // An Operator is safe for concurrent use.
@@ -138,10 +139,11 @@ func (o *Operator) countReady(ctx context.Context) (ready int, err error) {
 }
 
 // insist calls try until it succeeds, as a person would. It returns the last error if ctx ends first.
+// Its pauses grow to a fiftieth of the time so far, or many parts' operators would keep an apiserver busy through a long undo.
 func insist(ctx context.Context, try func() error) error {
-	for {
+	for began := time.Now(); ; {
 		err := try()
-		if err == nil || !pause.For(ctx, pollEvery) {
+		if err == nil || !pause.For(ctx, max(pollEvery, time.Since(began)/50)) {
 			return err
 		}
 	}

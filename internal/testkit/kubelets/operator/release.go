@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"time"
 
+	appsv1 "k8s.io/api/apps/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/types"
 
@@ -22,19 +25,38 @@ func (o *Operator) RollOut(ctx context.Context) error {
 }
 
 // UndoRollout brings the earlier image back, and waits until every pod is replaced, or until ctx ends.
-func (o *Operator) UndoRollout(ctx context.Context) {
+func (o *Operator) UndoRollout(ctx context.Context, progress io.Writer) Steps {
+	log := &stepLog{began: time.Now(), progress: progress}
+	log.reach("the operator's first try", true)
+	o.timed(Undo, func() error { return o.undo(ctx, log) })
+	o.readPodSteps(ctx, log)
+	return log.steps
+}
+
+func (o *Operator) undo(ctx context.Context, log *stepLog) error {
 	victim := o.victim()
-	o.timed(Undo, func() error {
-		if o.release(ctx, goodRelease, victim.image()) != nil || o.awaitComplete(ctx, victim) != nil {
+	if o.release(ctx, goodRelease, victim.image()) != nil {
+		return errUnfinished
+	}
+	log.reach("the patch is acknowledged", true)
+	err := o.await(ctx, victim, func(d *appsv1.Deployment) bool {
+		s, seen := d.Status, d.Status.ObservedGeneration == d.Generation
+		log.reach("the Deployment's controller has seen it", seen)
+		log.reach("the Deployment counts a new pod", seen && s.UpdatedReplicas > 0)
+		log.reach("the Deployment counts all new pods", seen && s.UpdatedReplicas == *d.Spec.Replicas)
+		log.reach("the Deployment counts all as ready", complete(d))
+		return complete(d)
+	})
+	if err != nil {
+		return err
+	}
+	return insist(ctx, func() error {
+		bad, err := o.Admin.CoreV1().Pods(victim.namespace).List(ctx, metav1.ListOptions{LabelSelector: releaseLabel + "=" + badRelease})
+		if err != nil || len(bad.Items) > 0 {
 			return errUnfinished
 		}
-		return insist(ctx, func() error {
-			bad, err := o.Admin.CoreV1().Pods(victim.namespace).List(ctx, metav1.ListOptions{LabelSelector: releaseLabel + "=" + badRelease})
-			if err != nil || len(bad.Items) > 0 {
-				return errUnfinished
-			}
-			return nil
-		})
+		log.reach("the last bad pod is gone", true)
+		return nil
 	})
 }
 
@@ -48,10 +70,10 @@ func (o *Operator) release(ctx context.Context, release, image string) error {
 	})
 }
 
-func (o *Operator) awaitComplete(ctx context.Context, a app) error {
+func (o *Operator) await(ctx context.Context, a app, done func(*appsv1.Deployment) bool) error {
 	return insist(ctx, func() error {
 		d, err := o.user.AppsV1().Deployments(a.namespace).Get(ctx, a.name, metav1.GetOptions{})
-		if err != nil || !complete(d) {
+		if err != nil || !done(d) {
 			return errUnfinished
 		}
 		return nil

@@ -109,7 +109,7 @@ func (o *Operator) deployUnrelated(ctx context.Context) {
 		if insist(ctx, func() error { return o.create(ctx, o.user, a) }) != nil {
 			return errUnfinished
 		}
-		return o.awaitComplete(ctx, a)
+		return o.await(ctx, a, complete)
 	})
 	_ = insist(ctx, func() error { // if ctx ends first, the pods stay, and are checked like any others
 		_, err := o.user.AppsV1().Deployments(a.namespace).Patch(ctx, a.name, types.MergePatchType, []byte(`{"spec":{"replicas":0}}`), metav1.PatchOptions{})

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	"k8s.io/client-go/kubernetes"
 	"k8s.io/client-go/rest"
 
@@ -24,6 +25,7 @@ const Lists = "lists"
 // A Reading is what a server has last said of itself.
 type Reading struct {
 	Ready       bool  `json:"ready"`
+	Declines    bool  `json:"declines,omitempty"`    // a gateway that is ready asks for no more connections
 	Connections int64 `json:"connections,omitempty"` // of a gateway
 	Watches     int64 `json:"watches"`
 	// Requests go on counting across restarts. A gateway's are by kind and outcome, as in "lease forwarded".
@@ -97,7 +99,8 @@ func (g *Gauges) follow(ctx context.Context, server string, client rest.Interfac
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		total := g.readings[server]
-		total.Ready = unready == nil
+		total.Declines = apierrors.IsNotFound(unready)
+		total.Ready = unready == nil || total.Declines
 		if err == nil {
 			now := parseReading(page)
 			total.Connections, total.Watches, total.Requests = now.Connections, now.Watches, addGrowth(total.Requests, last.Requests, now.Requests)

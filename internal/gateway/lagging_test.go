@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+)
+
+// withStuckCache serves as an apiserver that is ready, and whose cache never moves. Its watches bring nothing, and its consistent reads fail.
+// It counts the watches of the gateway's own.
+func withStuckCache(feeds *atomic.Int64) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		switch query := r.URL.Query(); {
+		case !query.Has("watch"):
+			w.WriteHeader(http.StatusGatewayTimeout)
+		case query.Get("resourceVersion") == "1":
+			_, _ = w.Write([]byte(`{"type":"ERROR","object":{"message":"too old resource version: 1 (100)","code":410}}` + "\n"))
+		default:
+			if r.Header.Get("X-Remote-User") == "" {
+				feeds.Add(1)
+			}
+			hang(w, r)
+		}
+	}
+}
+
+func TestAFeedLeavesAnApiserverWhoseCacheIsStuck(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	var feeds atomic.Int64
+	stuck, sound := r.apiserver(withStuckCache(&feeds)), r.apiserver(store.apiserver())
+	r.start(stuck, sound)
+	sound.unready.Store(true)
+	r.await(sound, false)
+	node := r.node()
+	w := node.watch(namedSecret+"key", firstVersion)
+	r.awaitServed(store, 1)
+	for _, peer := range r.front.Movable() {
+		peer.SendAway()
+	}
+	w.want(t, "END", 0) // with no bookmark
+
+	w = r.node().watch(namedSecret+"key", firstVersion)
+	r.awaitServed(store, 1)
+	version, before := store.put("secrets", "shop", "key", 10), feeds.Load()
+	sound.unready.Store(false)
+	w.want(t, "MODIFIED", version)
+	if tried := feeds.Load() - before; tried > 1 {
+		t.Errorf("the feed has tried the stuck apiserver %d times more", tried)
+	}
+}
+
+func TestRequestsLeaveAnApiserverWhosePodsAreLate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	late, sound := r.apiserver(nil), r.apiserver(nil)
+	late.lags.Store(true)
+	r.start(late, sound)
+	node := r.node()
+	lateGetsSome := func() bool {
+		before := late.served.Load()
+		for range 40 {
+			node.call("PATCH", "/api/v1/namespaces/shop/pods/web/status", "{}").want(t, 200)
+		}
+		return late.served.Load() > before
+	}
+	eventually(t, "no statuses at the late apiserver", func() bool { return !lateGetsSome() })
+	sound.unready.Store(true)
+	eventually(t, "statuses at the only apiserver", lateGetsSome)
+	sound.unready.Store(false)
+	r.await(sound, true)
+	late.lags.Store(false)
+	eventually(t, "statuses at the apiserver that has caught up", lateGetsSome)
+}

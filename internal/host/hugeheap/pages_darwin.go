@@ -1,0 +1,5 @@
+package hugeheap
+
+func allowed() bool               { return false }
+func nearlyResident(uintptr) bool { return false }
+func collapse(_, _ uintptr)       {}
