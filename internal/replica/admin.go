@@ -36,6 +36,8 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// Intact says that its log holds more than it was founded with, and is not known to have lost anything.
 	Intact bool `json:"intact,omitempty"`
+	// Proven says that it votes and acknowledges entries, even if it is recovering: it then has yet to load or fetch its data.
+	Proven bool `json:"proven,omitempty"`
 	// Damage is, in a StatusOfFiles, what is wrong with a file, or why they could not all be read.
 	Damage string `json:"damage,omitempty"`
 	// Gap says that its log goes on past LastIndex, after entries that it has yet to fetch.
@@ -195,7 +197,7 @@ func (p *process) status() Status {
 	}
 	c.mu.Lock()
 	node, role := c.node.Status(), c.role
-	s.Voters = node.Voters
+	s.Voters, s.Proven = node.Voters, node.Proven
 	cutOff, isolated := c.cutOffLocked(node)
 	c.mu.Unlock()
 	stats := c.store.Load().Stats()

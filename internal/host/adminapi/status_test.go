@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 
@@ -18,6 +19,35 @@ func TestOnlyTheNewestLeaderCounts(t *testing.T) {
 	shard = ShardStatus{Replicas: []ReplicaStatus{{Role: replica.RoleLeader, progressing: true}, {Role: RoleDown}, {Role: "recovering"}}}
 	if shard.judge(); shard.Healthy {
 		t.Error("a leader with no majority is healthy")
+	}
+}
+
+func TestAProvenReplicaCountsWhileItFetchesOrLoadsItsData(t *testing.T) {
+	cluster := topology.Default(2379)
+	shard := cluster.Default()
+	leader := replica.Status{Role: replica.RoleLeader, Healthy: true, Proven: true}
+	fetching := replica.Status{Role: replica.RoleRecovering, Gap: true, Proven: true}
+	loading := replica.Status{Role: replica.RoleRecovering, Proven: true}
+	unproven := replica.Status{Role: replica.RoleRecovering, Gap: true}
+	for name, c := range map[string]struct {
+		running              []replica.Status
+		commits, awaitsProof bool
+	}{
+		"beside a gap":          {[]replica.Status{leader, fetching}, true, false},
+		"beside a long replay":  {[]replica.Status{leader, loading}, true, false},
+		"beside a doubtful log": {[]replica.Status{leader, unproven}, false, true},
+		"a gap alone":           {[]replica.Status{fetching}, false, false},
+	} {
+		answers := map[string]Answer{}
+		for i, own := range c.running {
+			own.ID = shard.Replicas[i].ID
+			body, _ := json.Marshal(own)
+			answers[shard.Replicas[i].AdminAddress] = Answer{Body: body}
+		}
+		got := (&Client{Cluster: cluster}).describeShard(t.Context(), shard, answers)
+		if got.Committing != c.commits || got.AwaitsProof() != c.awaitsProof {
+			t.Errorf("%s: it commits: %v; it awaits a proof: %v", name, got.Committing, got.AwaitsProof())
+		}
 	}
 }
 
