@@ -18,11 +18,11 @@ func (f *framed) prepareToServe(relay *upstream.Relay) {
 	switch {
 	case f.servable == nil:
 	case f.asksOnly:
-		relay.Head.URI, relay.Receiver = f.path+"?"+served.Question(f.query), &question{request: f}
+		relay.Head.URI, relay.Receiver = f.path+"?"+served.Question(f.query), &question{request: f, relay: relay}
 	case f.Kind == apicall.Watch:
 		relay.Receiver = &takeover{request: f, read: *f.servable}
 		if query, ok := f.served.WithoutReplay(*f.servable, f.query); ok && !f.askedOnce {
-			relay.Head.URI, relay.Receiver = f.path+"?"+query, &question{request: f}
+			relay.Head.URI, relay.Receiver = f.path+"?"+query, &question{request: f, relay: relay}
 		}
 	}
 }
@@ -32,17 +32,21 @@ func (f *framed) prepareToServe(relay *upstream.Relay) {
 // It also receives the answer to a resumed watch that the gateway has moved on to the present. That caller gets its events from the feed.
 type question struct {
 	request  *framed
+	relay    *upstream.Relay
 	accepted bool
+	dropped  int // bytes of the answer
 }
 
+// emptyListBytes is more than a list with no objects takes. Such an answer is left to end by itself, which saves a reset.
+const emptyListBytes = 1 << 10
+
 func (q *question) Began(status int, fields []h2.Field, last bool) {
-	f := q.request
+	f, relay := q.request, q.relay
 	q.accepted = status < 300
 	if !q.accepted {
 		f.Began(status, fields, last)
 		return
 	}
-	relay := f.relay.Load()
 	if f.Kind == apicall.Watch {
 		relay.Cancel()
 	}
@@ -74,6 +78,11 @@ func (q *question) Began(status int, fields []h2.Field, last bool) {
 func (q *question) Received(data []byte, last bool) {
 	if !q.accepted {
 		q.request.Received(data, last)
+		return
+	}
+	q.dropped += len(data)
+	if q.dropped > emptyListBytes && !last {
+		q.relay.Cancel()
 	}
 }
 

@@ -415,3 +415,21 @@ func TestAWatchFromFarBackIsAskedFromThePresentAndMissesNothing(t *testing.T) {
 	store.forbid(nodeA)
 	node.call("GET", fmt.Sprint(namedSecret, "kept&watch=true&resourceVersion=", firstVersion), "").want(t, 403)
 }
+
+func TestAQuestionWhoseAnswerGoesOnIsCanceled(t *testing.T) {
+	t.Parallel()
+	serve := newMockStore().apiserver()
+	var canceled atomic.Bool
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		if !r.URL.Query().Has("labelSelector") {
+			serve(w, r)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_, _ = w.Write(make([]byte, 1<<20))
+		<-r.Context().Done()
+		canceled.Store(true)
+	})
+	r.node().call("GET", allServices, "").want(t, 200)
+	eventually(t, "the apiserver's slot to be free", canceled.Load)
+}

@@ -53,8 +53,10 @@ var (
 
 const (
 	notHeadless, notOtherProxies = "!service.kubernetes.io/headless", "!service.kubernetes.io/service-proxy-name"
-	// questionLabel is on no object. It makes an apiserver's answer empty, and shows in its audit log that the gateway has sent the objects.
-	questionLabel = "keyspace-gateway-serves-this"
+	// matchesNothing makes an apiserver's answer empty, since no label's value is negative, and shows in its audit log that the gateway has sent the objects.
+	// An apiserver tells its authorizers of no term with "<", so they judge the caller's own selectors. question_test.go checks both with Kubernetes' code.
+	questionLabel  = "keyspace-gateway-serves-this"
+	matchesNothing = questionLabel + "<0"
 	// longestWatch bounds how long a caller keeps a watch after its right is revoked. It is also the longest that an apiserver chooses by default.
 	longestWatch = time.Hour
 )
@@ -202,7 +204,7 @@ func VersionOf(text []byte) (version uint64, ok bool) {
 // Question returns the query of a read that NeedsSnapshot, changed so that an apiserver authorizes and audits it as before, but sends no object.
 func Question(rawQuery string) string {
 	query, _ := url.ParseQuery(rawQuery) // ReadOf has parsed it
-	query.Set("labelSelector", strings.TrimPrefix(query.Get("labelSelector")+","+questionLabel, ","))
+	query.Set("labelSelector", strings.TrimPrefix(query.Get("labelSelector")+","+matchesNothing, ","))
 	if query.Get("resourceVersion") == "" { // the snapshot is consistent, so the question need not wait for the store
 		query.Set("resourceVersion", "0")
 	}

@@ -86,8 +86,8 @@ func TestOnlyKnownShapesAreServed(t *testing.T) {
 
 func TestAQuestionKeepsTheCallersSelectorsAndVersion(t *testing.T) {
 	for query, want := range map[string]string{
-		"": "labelSelector=keyspace-gateway-serves-this&resourceVersion=0",
-		"labelSelector=%21a&fieldSelector=b&resourceVersion=7": "fieldSelector=b&labelSelector=%21a%2Ckeyspace-gateway-serves-this&resourceVersion=7",
+		"": "labelSelector=keyspace-gateway-serves-this%3C0&resourceVersion=0",
+		"labelSelector=%21a&fieldSelector=b&resourceVersion=7": "fieldSelector=b&labelSelector=%21a%2Ckeyspace-gateway-serves-this%3C0&resourceVersion=7",
 	} {
 		if got := Question(query); got != want {
 			t.Errorf("the question for %q is %q", query, got)
