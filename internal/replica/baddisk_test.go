@@ -26,8 +26,11 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+const ampleDiskBytes = 256 << 30
+
 // diskFaults are those of one replica. The zero value has none.
 type diskFaults struct {
+	size        atomic.Int64 // of the disk from the replica's next start on, or 0 for ampleDiskBytes
 	free        atomic.Int64 // what the disk says is free, unless this is 0
 	noSnapshots atomic.Bool
 	full        atomic.Bool // no segment may grow by more than a sector, until one is removed

@@ -35,10 +35,9 @@ type diskReserve struct {
 	keepsHistory bool // as far as it can, when the disk is tight
 }
 
-// reserveDisk returns the space that a replica must leave free. Unless the replica is critical, it also
+// reserveDisk returns the space that a replica must leave free on a disk of that size. Unless the replica is critical, it also
 // wraps files so that its writes fail before the disk is full, whatever its leader admits.
-func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *topology.Cluster) (diskReserve, disk.FS, error) {
-	size, err := disk.Capacity(dir)
+func reserveDisk(files disk.FS, size int64, dir string, self *topology.Replica, cluster *topology.Cluster) (diskReserve, disk.FS) {
 	reserved := min(size/reservedDiskParts, mostReservedBytes)
 	var r diskReserve
 	for _, shard := range cluster.Shards {
@@ -52,10 +51,10 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	r.quiet, r.floor = reserved/4/r.mates, int64(float64(reserved)*policy.DiskLeft)
 	r.keepsHistory = policy.HistoryTakesSpare
 	if policy.Protected {
-		return r, files, err
+		return r, files
 	}
 	r.least, r.saved = reserved/4, reserved/2
-	return r, disk.Leaving(files, dir, r.least, r.saved), err
+	return r, disk.Leaving(files, dir, r.least, r.saved)
 }
 
 // loan returns how far the floor can be lowered before quiet writers would put the replica out of service.

@@ -97,6 +97,11 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	size, err := disk.Capacity(o.DataDir)
+	if err != nil {
+		return err
+	}
+	p.diskReserve, p.files = reserveDisk(p.files, size, o.DataDir, p.self, o.Cluster)
 	return p.run(ctx)
 }
 
@@ -151,9 +156,6 @@ func newProcess(o Options) (*process, error) {
 		return nil, err
 	}
 	p.metrics = p.registerMetrics(p.diskPace.Rate)
-	if p.diskReserve, p.files, err = reserveDisk(p.files, o.DataDir, self, o.Cluster); err != nil {
-		return nil, err
-	}
 	p.witness, err = wal.MachineWitness(identity(o.Cluster, self), o.DataDir)
 	return p, err
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -155,14 +156,14 @@ func (s *testShard) start(r *topology.Replica) { s.startFrom(s.cluster, r, s.dis
 func (s *testShard) startFrom(file *topology.Cluster, r *topology.Replica, wrap func(disk.FS) disk.FS) {
 	ctx, cancel := context.WithCancel(context.Background())
 	admin, metrics, stopped := http.NewServeMux(), prometheus.NewRegistry(), make(chan struct{})
-	dataDir, runDir := s.dataDir(r), s.dir
+	dataDir, runDir, diskBytes := s.dataDir(r), s.dir, cmp.Or(s.disk(r).size.Load(), ampleDiskBytes)
 	go func() {
 		defer close(stopped)
 		err := replica.RunOn(ctx, replica.Options{
 			Cluster: file, ID: r.ID, DataDir: dataDir, RunDir: runDir,
 			Share: func() replica.Share { return replica.Share{BudgetBytes: s.budget, HistoryBytes: 1 << 20} },
 			Log:   s.logger(r.ID), Admin: admin, Metrics: metrics,
-		}, wrap)
+		}, diskBytes, wrap)
 		if err != nil {
 			s.t.Error(err)
 		}
