@@ -8,10 +8,10 @@ import (
 // DefaultEtcdPrefix is kube-apiserver's default --etcd-prefix, as a key prefix.
 const DefaultEtcdPrefix = "/registry/"
 
-const (
-	compactionKey = "compact_rev_key"
-	healthKey     = "health" // etcdctl reads this, and kube-apiserver the same under its prefix
-)
+// CompactionKey is where kube-apiserver notes the revision to which it has compacted a store.
+const CompactionKey = "compact_rev_key"
+
+const healthKey = "health" // etcdctl reads this, and kube-apiserver the same under its prefix
 
 // checkEtcdPrefix wants the prefix as kube-apiserver puts it in keys, which is after cleaning it as a path.
 func (b *builder) checkEtcdPrefix() error {
@@ -36,13 +36,11 @@ func (c *Cluster) IsAPIServerHealthKey(key []byte) bool {
 // EveryShardKey reports whether every shard's port keeps its own copy of key,
 // whoever owns it: kube-apiserver's compaction mark and the health checks' keys.
 func (c *Cluster) EveryShardKey(key []byte) bool {
-	return string(key) == compactionKey || c.IsHealthKey(key)
+	return string(key) == CompactionKey || c.IsHealthKey(key)
 }
 
-// EveryShardKeys lists the keys for which EveryShardKey is true.
-func (c *Cluster) EveryShardKeys() []string {
-	return []string{compactionKey, healthKey, c.EtcdPrefix + healthKey}
-}
+// HealthKeys lists the keys for which IsHealthKey is true.
+func (c *Cluster) HealthKeys() []string { return []string{healthKey, c.EtcdPrefix + healthKey} }
 
 // HoldsStandard reports whether s owns the keys that the standard shard of that name would, such as "pods".
 func (s *Shard) HoldsStandard(name string) bool {

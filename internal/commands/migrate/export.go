@@ -99,6 +99,9 @@ func Export(ctx context.Context, o Options) error {
 		return err
 	}
 	if o.CutOver && !m.cutOver {
+		if err := shards.checkMovable(ctx); err != nil {
+			return err
+		}
 		if err := shards.prepareLeases(ctx, m.Say); err != nil {
 			return err
 		}

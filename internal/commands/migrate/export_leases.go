@@ -260,7 +260,7 @@ const clockSlack = time.Second
 // settleLeases makes each lease outlast any renewal that the cluster has confirmed.
 // It leaves alone those that do so already. First it refuses a cluster that must not move as it stands.
 func (m *exporter) settleLeases(ctx context.Context, frozen bool) error {
-	if _, err := m.shards.exported(ctx); err != nil {
+	if err := m.shards.checkMovable(ctx); err != nil {
 		return err
 	}
 	wanted, clash, err := m.wantedLeases(ctx)

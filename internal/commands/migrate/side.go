@@ -13,6 +13,7 @@ import (
 	"context"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -41,15 +42,15 @@ const (
 	grantsKey = "keyspace_export_grants"
 )
 
-// staysBehind reports whether a key describes a store, and so means nothing in another.
-func (t *transfer) staysBehind(key []byte) bool {
-	return t.cluster.EveryShardKey(key) || string(key) == exportMark || string(key) == revokesKey || string(key) == grantsKey
-}
+// storesOwnKeys describe a store, and so mean nothing in another.
+var storesOwnKeys = []string{topology.CompactionKey, exportMark, revokesKey, grantsKey}
+
+func (t *transfer) staysBehind(key []byte) bool { return slices.Contains(storesOwnKeys, string(key)) }
 
 // stretches cuts all keys into ranges within which neither side changes hands.
 func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
 	bounds := slices.Concat([][]byte{{0}}, t.from.bounds(), t.to.bounds())
-	for _, key := range append(t.cluster.EveryShardKeys(), exportMark, revokesKey, grantsKey) {
+	for _, key := range storesOwnKeys {
 		bounds = append(bounds, []byte(key), []byte(key+"\x00"))
 	}
 	slices.SortFunc(bounds, bytes.Compare)

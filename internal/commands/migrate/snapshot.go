@@ -88,6 +88,9 @@ func (s *shardSide) prepareSnapshot(ctx context.Context, say func(string, ...any
 	}
 	err = s.stepAll(ctx, fenceStep(shardapi.Open)) // an earlier run may have died in its freeze
 	if err == nil {
+		err = s.checkMovable(ctx)
+	}
+	if err == nil {
 		err = s.prepareLeases(ctx, say)
 	}
 	if err != nil {
@@ -131,7 +134,7 @@ func (s *shardSide) saveFenced(ctx context.Context, file *os.File) (*snapshot, e
 
 // readSnapshot reads a fenced cluster.
 func (s *shardSide) readSnapshot(ctx context.Context) (*snapshot, error) {
-	_, err := s.exported(ctx) // which refuses the fence of a split
+	err := s.checkMovable(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +166,7 @@ func (s *shardSide) readSnapshot(ctx context.Context) (*snapshot, error) {
 			page = slices.DeleteFunc(page, func(kv keyValue) bool {
 				// The shard was about to delete a key whose lease has ended in another.
 				ended := kv.Lease != 0 && !slices.ContainsFunc(timers, func(timer *shard) bool { return owned[timer][kv.Lease].ID != 0 })
-				return ended || s.cluster.EveryShardKey(kv.Key)
+				return ended || string(kv.Key) == topology.CompactionKey
 			})
 			mu.Lock()
 			defer mu.Unlock()
