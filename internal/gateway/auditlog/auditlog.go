@@ -27,9 +27,10 @@ const (
 // Options are kube-apiserver's audit flags.
 type Options struct{ options.AuditOptions }
 
-// AddFlags defines all of them, with kube-apiserver's defaults.
+// AddFlags defines all of them. Like kube-apiserver 1.34.3, by its --help, it deletes no old log unless a flag says so.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	o.AuditOptions = *options.NewAuditOptions()
+	o.LogOptions.MaxAge, o.LogOptions.MaxBackups = 0, 0
 	o.AuditOptions.AddFlags(flags)
 }
 

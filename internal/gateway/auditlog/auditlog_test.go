@@ -185,3 +185,14 @@ func TestAStrictWebhookHasARecordBeforeTheRequestProceeds(t *testing.T) {
 		t.Error("a request proceeds with no record")
 	}
 }
+
+func TestOldLogsAreDeletedOnlyByAFlag(t *testing.T) {
+	var o Options
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	o.AddFlags(flags)
+	for _, name := range []string{"audit-log-maxage", "audit-log-maxbackup"} {
+		if flag := flags.Lookup(name); flag.Value.String() != "0" || flag.DefValue != "0" {
+			t.Errorf("--%s is %s by default", name, flag.Value)
+		}
+	}
+}

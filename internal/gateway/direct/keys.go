@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	seedPatience = 500 * time.Millisecond
 	// While an apiserver cannot read the trial's object, its lists of that resource fail. So a trial that has failed is seldom repeated.
 	trialRest = time.Minute
+	// trialLife is the TTL of that object, which so goes by itself if the gateway dies. A KMS plugin has 3 s by default.
+	trialLife = 10 * time.Second
 
 	errNotEncrypted  = clearance.ObjectionError("it does not encrypt them, unlike the gateway's --encryption-provider-config")
 	errEncrypted     = clearance.ObjectionError("it encrypts them: give the gateway a copy of its --encryption-provider-config")
@@ -112,10 +115,13 @@ func (p *probe) readsOwnValue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = p.overwrite(ctx, ours)
+	stored, cancel := context.WithTimeout(ctx, trialLife)
+	defer cancel()
+	err = p.overwrite(stored, ours)
 	if err == nil {
-		err = p.dryWrite(ctx)
+		err = p.dryWrite(stored)
 	}
+	err = cmp.Or(stored.Err(), err) // a later answer may be about a missing object
 	restoreErr := p.overwrite(context.WithoutCancel(ctx), p.storedBytes)
 	if restoreErr != nil {
 		return errors.Join(err, fmt.Errorf("put %s back: %w", p.storeKey(), restoreErr))
@@ -145,12 +151,7 @@ func (p *probe) overwrite(ctx context.Context, value []byte) error {
 	if err != nil {
 		return err
 	}
-	swapped := make(chan error, 1)
-	p.table.shard.Swap(ctx, p.storeKey(), old.Revision, value, func(revision int64, err error) {
-		p.stored.Revision = revision
-		swapped <- err
-	})
-	err = <-swapped
+	p.stored.Revision, err = p.table.shard.SwapWithTTL(ctx, p.storeKey(), old.Revision, value, trialLife)
 	if err == nil && p.stored.Revision == 0 {
 		err = errors.New("another client has written the probe's object")
 	}

@@ -83,6 +83,12 @@ func (d *Writer) probe(ctx context.Context, server clearance.APIServer, api sche
 	if err != nil {
 		return err
 	}
+	if api.Group != coordination.GroupName { // the apiservers would make as many renewals
+		err = checkWear(ctx, d.unified, p.key, p.stored.Revision)
+		if err != nil {
+			return err
+		}
+	}
 	return d.trials.ensure(ctx, p)
 }
 

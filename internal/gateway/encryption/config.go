@@ -20,9 +20,10 @@ import (
 
 // A config is one reading of the file.
 type config struct {
-	text  []byte
-	keys  map[schema.GroupResource]keySource // of the resources that are encrypted
-	close context.CancelFunc                 // ends its connections to KMS plugins
+	text    []byte
+	keys    map[schema.GroupResource]keySource // of the resources that are encrypted
+	refusal error                              // the library's, which leaves no key usable
+	close   context.CancelFunc                 // ends its connections to KMS plugins
 }
 
 // A keySource returns one resource's present key. It may wait for a KMS plugin, and is not safe for concurrent use.
@@ -59,6 +60,7 @@ func loadConfig(ctx context.Context, path string, text []byte, resources []schem
 			c.keys[resource] = sourceOf(ctx, provider, encryptionconfig.StaticTransformers(loaded.Transformers).TransformerForResource(resource))
 		}
 	}
+	c.refusal = err
 	return c, nil
 }
 

@@ -169,6 +169,22 @@ func TestAnUnusableFileShowsNoSecretAndLeavesTheLastKey(t *testing.T) {
 	}
 }
 
+func TestAFileThatTheLibraryRefusesLeavesTheLastKey(t *testing.T) {
+	const short = "c2hvcnQgc2VjcmV0"
+	r := newRig(t)
+	for _, good := range []string{static("aescbc", "a", secretA), "{identity: {}}"} {
+		r.configure("events", good)
+		keys := r.open()
+		before := must(keys.Key(events))
+		r.configure("events", static("aescbc", "a", secretA, "b", short))
+		err := keys.reload(t.Context())
+		keys.publish()
+		if key, keyErr := keys.Key(events); err == nil || strings.Contains(err.Error(), short) || keyErr != nil || key != before {
+			t.Errorf("after %s the reload gave %v, and the key %v", good, err, keyErr)
+		}
+	}
+}
+
 func TestBlankKeysMatterOnlyIfTheResourceIsEncrypted(t *testing.T) {
 	r := newRig(t)
 	for resource, usable := range map[string]bool{"secrets": true, "*.apps": true, "events": false, "*.": false} {

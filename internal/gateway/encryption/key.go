@@ -33,6 +33,11 @@ func (k *Key) ID() ID {
 // FromKMS reports whether a reader needs its own KMS plugin's help, even if it writes with the same key.
 func (k *Key) FromKMS() bool { return k != nil && k.seed != nil }
 
+// WearsOut reports whether the key's nonces are short enough to repeat, which would give its values away.
+func (k *Key) WearsOut() bool {
+	return k != nil && bytes.HasPrefix(k.prefix, []byte(encryptedPrefix+"aesgcm:"))
+}
+
 // Encrypt never waits. The result is good only under that key of the store's.
 func (k *Key) Encrypt(storeKey string, plain []byte) ([]byte, error) {
 	switch {

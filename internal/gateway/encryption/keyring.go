@@ -36,7 +36,7 @@ type presentKey struct {
 	err error
 }
 
-// Open follows a file until ctx ends. It fails only if that is no EncryptionConfiguration. Later it keeps the last one that was, as an apiserver does.
+// Open follows a file until ctx ends. It fails only if that is no EncryptionConfiguration. Later it keeps the last usable one, as an apiserver does.
 func Open(ctx context.Context, path string, resources []schema.GroupResource, log *slog.Logger) (*Keyring, error) {
 	r := &Keyring{path: path, resources: resources}
 	err := r.reload(ctx)
@@ -75,6 +75,10 @@ func (r *Keyring) reload(ctx context.Context) error {
 	next, err := loadConfig(ctx, r.path, text, r.resources)
 	if err != nil {
 		return err
+	}
+	if next.refusal != nil && r.config != nil && r.config.refusal == nil {
+		next.close()
+		return next.refusal
 	}
 	again, err := os.ReadFile(r.path)
 	if err != nil || !bytes.Equal(again, text) { // the library has read the file for itself

@@ -36,7 +36,7 @@ func UpdateLease(r Request, stored []byte, storedRevision int64) (Write, bool) {
 	if renewed == nil || old.Spec.RenewTime == nil || renewed.Equal(old.Spec.RenewTime) || !exact(*renewed) || entries == nil {
 		return Write{}, false
 	}
-	if len(lease.ManagedFields) == 0 { // a client may leave them out, as it may the UID and the time of creation
+	if lease.ManagedFields == nil { // a client may leave them out, as it may the UID and the time of creation, but an empty list clears them
 		lease.ManagedFields = old.ManagedFields
 	}
 	lease.UID, lease.CreationTimestamp = cmp.Or(lease.UID, old.UID), cmp.Or(lease.CreationTimestamp, old.CreationTimestamp)

@@ -259,6 +259,18 @@ func TestOtherUpdatesOfLeasesAreDeclined(t *testing.T) {
 	}
 }
 
+func TestARenewalWithAnEmptyListOfManagersIsDeclined(t *testing.T) {
+	stored := usualLease()
+	sent := renewal(stored)
+	sent.ManagedFields = nil
+	for managers, want := range map[string]bool{"": true, `"managedFields":null,`: true, `"managedFields":[],`: false} {
+		body := bytes.Replace(encode(asJSON, sent), []byte(`"metadata":{`), []byte(`"metadata":{`+managers), 1)
+		if _, taken := UpdateLease(requestFor(stored, asJSON, body), encode(asProtobuf, stored), 7); taken != want {
+			t.Errorf("with %q, taken is %v", managers, taken)
+		}
+	}
+}
+
 func BenchmarkWrite(b *testing.B) {
 	create, lease := requestFor(usualEvent(), asProtobuf, nil), usualLease()
 	created, _ := CreateEvent(create)

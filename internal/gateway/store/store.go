@@ -123,6 +123,23 @@ func (s *Shard) Swap(ctx context.Context, key string, expected int64, value []by
 	}()
 }
 
+// SwapWithTTL waits for a Swap whose key has a TTL lease of its own, or none for a ttl of 0.
+func (s *Shard) SwapWithTTL(ctx context.Context, key string, expected int64, value []byte, ttl time.Duration) (revision int64, err error) {
+	var lease int64
+	if ttl > 0 {
+		if lease, err = s.grant(int64(ttl / time.Second)); err != nil {
+			return 0, err
+		}
+	}
+	swapped := make(chan error, 1)
+	s.swap(ctx, key, expected, lease, value, func(at int64, err error) {
+		revision = at
+		swapped <- err
+	})
+	err = <-swapped
+	return revision, err
+}
+
 var requests = sync.Pool{New: func() any { return new([]byte) }}
 
 func (s *Shard) swap(ctx context.Context, key string, expected, lease int64, value []byte, done func(int64, error)) {
