@@ -65,7 +65,7 @@ func startShardOfClass(t *testing.T, budget int64, class topology.Class) *testSh
 
 func startShardIn(t *testing.T, budget int64, cluster *topology.Cluster) *testShard {
 	t.Helper()
-	s := &testShard{t: t, cluster: cluster, dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
+	s := &testShard{t: t, cluster: cluster, dir: scratchDir(t), budget: budget, running: map[*topology.Replica]*testReplica{}}
 	for _, r := range s.replicas() {
 		r.Address, r.AdminAddress = freeAddress(t), freeAddress(t)
 		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
