@@ -1,14 +1,11 @@
 package gateway
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // Only the apiserver that has told a node of a new pod is sure to know of it.
@@ -75,15 +72,59 @@ func TestANewPodsNeedsAreMetIfAnyAPIServerKnowsOfIt(t *testing.T) {
 	r := newRig(t)
 	node := r.start(r.apiserver(serve("a")), r.apiserver(serve("b"))).node()
 	defer node.open(watchPath).Close()
-	get := func() int { return node.call("GET", "/api/v1/namespaces/shop/pods/web", "").status }
+	get := func() int { return node.call("GET", namedSecret+"key", "").status }
 	eventually(t, "the other apiserver to be asked", func() bool { return get() == http.StatusOK })
-	var denied error
-	for i := 0; i < 200 && denied == nil; i++ {
-		if status := get(); status == http.StatusForbidden {
-			denied = fmt.Errorf("get %d was denied, though an apiserver had allowed the same", i)
-		} else if status != http.StatusOK {
-			t.Fatal("a get has the status", status)
+	for i := range 200 {
+		if status := get(); status != http.StatusOK {
+			t.Fatalf("get %d has the status %d, though an apiserver had allowed the same", i, status)
 		}
 	}
-	knownbug.Shows(t, "a late apiserver denies a new pod's needs", denied)
+}
+
+// NodeRestriction looks for a pod in its own informer. Here only one of five apiservers knows of the pod, and it is not the one that serves the watch.
+func TestAPodThatANodeHasJustReadIsFound(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		const pod, token = "/api/v1/namespaces/shop/pods/", "/api/v1/namespaces/shop/serviceaccounts/web/token"
+		var watched, informed, askedForGone atomic.Int64
+		r := newRig(t)
+		apiservers := make([]*apiserver, 5)
+		for i := range apiservers {
+			apiservers[i] = r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == "/api/v1/pods":
+					watched.Store(int64(i))
+					hang(w, r)
+				case r.URL.Path == pod+"gone":
+					askedForGone.Add(1)
+					http.NotFound(w, r)
+				case informed.Load() == int64(i):
+					_, _ = io.Copy(w, r.Body)
+				case r.Method == http.MethodGet:
+					http.Error(w, "no relationship found", http.StatusForbidden)
+				default:
+					http.NotFound(w, r)
+				}
+			})
+		}
+		r.start(apiservers...)
+		defer r.node().open(watchPath).Close()
+		informed.Store((watched.Load() + 1) % int64(len(apiservers)))
+		node := speaking(r.node())
+		for _, calls := range [][3]string{{pod + "web", "DELETE", pod + "web"}, {namedSecret + "key", "POST", token}} {
+			eventually(t, "the informed apiserver to be asked", func() bool { return node.call("GET", calls[0], "").status == http.StatusOK })
+			for range 20 {
+				if body := node.call(calls[1], calls[2], "{}").want(t, 200).body; body != "{}" {
+					t.Fatalf("%s has brought %q", calls, body)
+				}
+			}
+		}
+		for method, most := range map[string]int64{"DELETE": 3, "GET": 1} {
+			for range 10 {
+				node.call(method, pod+"gone", "").want(t, 404)
+				if asked := askedForGone.Swap(0); asked > most {
+					t.Errorf("a true 404 to a %s took %d requests", method, asked)
+				}
+			}
+		}
+	})
 }

@@ -45,7 +45,7 @@ func Of(method, path, query string) Call {
 	t := parse(path)
 	ofCore := t.group == "" && t.verb != "proxy" && (t.subresource == "" || t.subresource == "status")
 	call := Call{Namespace: t.namespace, Resource: t.resource, OfNodes: ofCore && t.resource == "nodes", OfPods: ofCore && t.resource == "pods", Name: t.name}
-	call.Streams = t.verb == "proxy" || t.subresource != "" && t.subresource != "status" && t.subresource != "scale"
+	call.Streams = t.streams()
 	reads := method == http.MethodGet
 	writes := method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
 	switch {
@@ -69,15 +69,12 @@ func Of(method, path, query string) Call {
 	return call
 }
 
-// Proxied reports whether the apiserver passes a request on to a pod, Service or node, whose answer it may then be.
-func Proxied(uri string) bool {
-	path, _, _ := strings.Cut(uri, "?")
-	t := parse(path)
-	return t.verb == "proxy" || t.subresource == "proxy"
-}
-
 // A target is the parts of a path: /apis/GROUP/VERSION[/VERB][/namespaces/NAMESPACE]/RESOURCE[/NAME[/SUBRESOURCE]].
 type target struct{ group, verb, namespace, resource, name, subresource string }
+
+func (t target) streams() bool {
+	return t.verb == "proxy" || t.subresource != "" && t.subresource != "status" && t.subresource != "scale"
+}
 
 func parse(path string) (t target) {
 	rest := strings.Trim(path, "/")

@@ -1,36 +1,91 @@
 package upstream
 
 import (
+	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/identity"
 )
 
-// podSources knows which apiserver serves each node's watch of its pods. It is safe for concurrent use.
+const (
+	// A node's refusal stands once so many apiservers have given it. True ones are common, as for each pod that is gone.
+	mostRefusals = 3
+	// What is known of a node outlasts its watch of pods by this long, and so passes to its next.
+	sourcesLast = time.Minute
+)
+
+// podSources knows which apiservers have shown that they know of each node's pods. It is safe for concurrent use.
 //
-// A node may read only what its pods use, and each apiserver learns of a new pod in its own time. A kubelet with no gateway asks the apiserver
-// that has told it of the pod. Behind a gateway it may reach one that is later, whose 403 would hold the pod up for a second or more.
-type podSources struct{ byNode sync.Map } // of *podSource
+// A node may use only what its pods use, and each apiserver learns of a new pod in its own time. A kubelet with no gateway keeps to one, which
+// has told it of the pod, and forgets nothing between two calls. Behind a gateway it may reach one that is later. So a refusal
+// is put to those where the node's earlier calls went. See journal/bugs/a-pod-that-exists-is-not-found.md.
+type podSources struct{ byNode sync.Map } // of *nodeSources
 
-type podSource struct{ server *Server }
-
-// add returns what undoes it.
-func (p *podSources) add(node uint64, server *Server) (remove func()) {
-	source := &podSource{server}
-	p.byNode.Store(node, source)
-	return func() { p.byNode.CompareAndDelete(node, source) }
+type nodeSources struct {
+	watch *Server // which serves its pods
+	// granted is who has last granted a request with each need. A kubelet sends its pods' statuses and deletions one at a time, each after a GET.
+	granted [apicall.Needs]atomic.Pointer[Server]
 }
 
-// betterInformed returns the apiserver that should be asked once more after another's 403, or nil if that stands.
-func (p *podSources) betterInformed(kind apicall.Kind, caller identity.Caller, refuser *Server) *Server {
-	found, ok := p.byNode.Load(caller.ID)
-	if !ok || kind == apicall.Lease || kind == apicall.Event { // to which no pod gives a right
+// add takes a node's new watch of its pods, and returns what to call when that ends.
+func (p *podSources) add(node uint64, server *Server) (ended func()) {
+	sources := &nodeSources{watch: server}
+	if old := p.of(node); old != nil {
+		for need := range old.granted {
+			sources.granted[need].Store(old.granted[need].Load())
+		}
+	}
+	p.byNode.Store(node, sources)
+	return func() { time.AfterFunc(sourcesLast, func() { p.byNode.CompareAndDelete(node, sources) }) }
+}
+
+// of returns nil if the node has no watch of its pods here.
+func (p *podSources) of(node uint64) *nodeSources {
+	found, _ := p.byNode.Load(node)
+	sources, _ := found.(*nodeSources)
+	return sources
+}
+
+// An inquiry is one request's way from apiserver to apiserver.
+type inquiry struct {
+	method, uri string
+	kind        apicall.Kind
+	caller      identity.Caller
+	refusers    []*Server
+}
+
+// secondOpinion learns from an apiserver's answer. It returns the apiserver that must be asked next, or nil if the answer stands.
+func (s *Set) secondOpinion(q *inquiry, from *Server, status int) *Server {
+	if !q.caller.Node || q.kind == apicall.Lease || q.kind == apicall.Event { // to which no pod gives a right
 		return nil
 	}
-	server := found.(*podSource).server
-	if server == refuser || !server.Ready() {
+	need, sources := apicall.NeedOf(q.uri), s.podSources.of(q.caller.ID)
+	if status < http.StatusMultipleChoices && sources != nil && need != apicall.NoPod {
+		sources.granted[need].Store(from)
+	}
+	refused := status == http.StatusForbidden && apicall.Repeatable(q.method, q.uri) || status == http.StatusNotFound && apicall.MayMissPod(q.method, q.uri)
+	if !refused {
 		return nil
 	}
-	return server
+	q.refusers = append(q.refusers, from)
+	if len(q.refusers) >= mostRefusals {
+		return nil
+	}
+	var candidates []*Server
+	if sources != nil {
+		candidates = append(candidates, sources.granted[need].Load(), sources.watch)
+	}
+	if len(q.refusers) == 1 && need != apicall.NoPod { // since an authorizer can be seconds behind its own apiserver's watch of pods
+		candidates = append(candidates, s.choose(q.kind, q.caller, q.refusers))
+	}
+	for _, server := range candidates {
+		if server != nil && server.Ready() && !slices.Contains(q.refusers, server) {
+			return server
+		}
+	}
+	return nil
 }

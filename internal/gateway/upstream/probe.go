@@ -95,10 +95,10 @@ func (p *prober) report(err error) {
 }
 
 func (p *prober) probe(ctx context.Context) error {
-	t := p.server.transports.Load()
+	t, asked := p.server.transports.Load(), time.Now()
 	health, err := p.health(ctx, t)
 	if health >= storeInDoubt {
-		p.server.start.end()
+		p.server.start.end(asked)
 	} else {
 		p.server.start.noteFailure(err)
 		p.server.troubledAt.Store(new(time.Now()))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 	"sync"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
@@ -36,7 +35,7 @@ type Relay struct {
 	Server *Server
 
 	set     *Set
-	uri     string
+	inquiry inquiry
 	answers h2.Receiver // the Receiver, or the watch
 	tried   []*Server
 	unbegun int
@@ -44,8 +43,8 @@ type Relay struct {
 	over    func() bool // says that it need not be recalled
 
 	toStarting   bool    // Server was starting when it was sent
-	doubted      bool    // Server has forbidden it, and may be wrong. The rest of that answer is dropped
-	informed     *Server // which is asked after such an answer, once at most. Otherwise nil
+	doubted      bool    // Server has refused it, and may be wrong. The rest of that answer is dropped
+	informed     *Server // which is asked after such an answer, or nil for any other
 	forgetSource func()  // or nil
 
 	mu                    sync.Mutex
@@ -56,7 +55,8 @@ type Relay struct {
 
 // Start sends a request. Its Receiver may be called before Start returns.
 func (s *Set) Start(r *Relay) {
-	r.set, r.uri, r.answers = s, r.Head.URI, r.Receiver
+	r.set, r.answers = s, r.Receiver
+	r.inquiry = inquiry{method: r.Head.Method, uri: r.Head.URI, kind: r.Kind, caller: r.Caller}
 	if r.Kind == apicall.Watch {
 		r.mu.Lock()
 		r.followLocked()
@@ -96,12 +96,13 @@ func (r *Relay) startOn(client *h2.Client) (dealtWith bool) {
 	if r.Caller.User != nil {
 		believed, naming = r.Server.believes.Load(), r.Caller.User.Fields
 	}
-	if believed == nil {
+	r.toStarting = r.Server.start.underWay()
+	if believed == nil || r.toStarting && !apicall.Repeatable(r.Head.Method, r.inquiry.uri) {
 		(*relayReceiver)(r).Failed(ErrUnsent)
 		return true
 	}
 	fields := append(make([]h2.Field, 0, 16), h2.Field{Name: ":method", Value: r.Head.Method}, h2.Field{Name: ":scheme", Value: "https"},
-		h2.Field{Name: ":authority", Value: r.Head.Authority}, h2.Field{Name: ":path", Value: r.uri})
+		h2.Field{Name: ":authority", Value: r.Head.Authority}, h2.Field{Name: ":path", Value: r.inquiry.uri})
 	for _, field := range r.Head.Fields {
 		// The frames of a compressed watch could not be read, and nor could another answer continue it.
 		compressesWatch := field.Name == "accept-encoding" && r.Kind == apicall.Watch
@@ -114,7 +115,6 @@ func (r *Relay) startOn(client *h2.Client) (dealtWith bool) {
 	}
 	fields = append(fields, naming...)
 
-	r.toStarting = r.Server.start.underWay()
 	r.mu.Lock()
 	canceled := r.canceled || r.interrupted
 	if !canceled {
@@ -197,7 +197,7 @@ func (r *relayReceiver) ended() {
 
 func (r *relayReceiver) Began(status int, fields []h2.Field, last bool) {
 	r.settle()
-	r.doubted = status == http.StatusForbidden && !apicall.Proxied(r.uri) && r.doubtsRefusal()
+	r.doubted = r.doubts(status)
 	if r.doubted {
 		r.Received(nil, last)
 		return
@@ -219,15 +219,13 @@ func (r *relayReceiver) Received(data []byte, last bool) {
 	r.answers.Received(data, last)
 }
 
-// doubtsRefusal reports whether another apiserver must be asked after a 403.
-func (r *relayReceiver) doubtsRefusal() bool {
-	if r.toStarting || r.Server.start.underWay() {
+// doubts reports whether another apiserver must be asked after an answer with this status.
+func (r *relayReceiver) doubts(status int) bool {
+	r.informed = nil
+	if status == http.StatusForbidden && (r.toStarting || r.Server.start.underWay()) && apicall.Repeatable(r.Head.Method, r.inquiry.uri) {
 		return true
 	}
-	if r.informed != nil {
-		return false
-	}
-	r.informed = r.set.podSources.betterInformed(r.Kind, r.Caller, r.Server)
+	r.informed = r.set.secondOpinion(&r.inquiry, r.Server, status)
 	return r.informed != nil
 }
 
@@ -235,7 +233,7 @@ func (r *relayReceiver) dropDoubted(bytes int, last bool) {
 	switch {
 	case !last:
 		(*Relay)(r).widenCall(bytes)
-	case r.informed == nil || r.informed == r.Server || slices.Contains(r.tried, r.informed):
+	case r.informed == nil:
 		r.Failed(errStarting)
 	default:
 		r.ended()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -83,6 +84,10 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	} else {
 		return nil, ErrUnsent
 	}
+	starting, repeatable := s.start.underWay(), apicall.Repeatable(r.Method, pathOf(r))
+	if starting && !repeatable {
+		return nil, errStarting
+	}
 	s.owed[kind].Add()
 	defer s.owed[kind].Settle()
 	ctx, cancel := context.WithCancel(r.Context())
@@ -93,9 +98,8 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	if join(&s.recalls[kind]); kind == apicall.Watch && TravelsAlone(r, caller) {
 		join(&s.loneWatches)
 	}
-	starting := s.start.underWay()
 	response, err := s.transports.Load().of(r, kind, caller).RoundTrip(r.WithContext(ctx))
-	if err == nil && response.StatusCode == http.StatusForbidden && (starting || s.start.underWay()) && !apicall.Proxied(r.URL.Path) {
+	if err == nil && response.StatusCode == http.StatusForbidden && (starting || s.start.underWay()) && repeatable {
 		return nil, errors.Join(errStarting, response.Body.Close())
 	}
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols { // whose connection net/http has let go of
@@ -104,6 +108,9 @@ func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller
 	}
 	return response, err
 }
+
+// pathOf returns the path as an apiserver decodes it, but with no mark that would pass for the start of a query.
+func pathOf(r *http.Request) string { return strings.ReplaceAll(r.URL.Path, "?", "%3F") }
 
 func (s *Server) dial(ctx context.Context, config *tls.Config) (net.Conn, error) {
 	if last := s.failedDial.Load(); last != nil && time.Since(last.at) < dialRest {

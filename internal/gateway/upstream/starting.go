@@ -1,9 +1,11 @@
 package upstream
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -12,8 +14,7 @@ import (
 // An apiserver that is still not ready after longestStart has some other trouble, and its refusals count again.
 const longestStart = time.Minute
 
-// errStarting stands for a 403 that may be untrue. Nothing is applied before one, so even a write may go to another apiserver.
-// That is not known of a proxied request's 403, which is always passed on.
+// errStarting stands for a 403 that may be untrue, to a request that is apicall.Repeatable. Any other request is not sent to an apiserver that starts.
 var errStarting = fmt.Errorf("%w: the apiserver has just started, and may have yet to read its roles", ErrUnsent)
 
 // A start is the time in which an apiserver listens, but forbids all that a role or a pod would allow, since it has read none yet.
@@ -21,9 +22,15 @@ var errStarting = fmt.Errorf("%w: the apiserver has just started, and may have y
 type start struct{ since atomic.Pointer[time.Time] }
 
 func (s *start) begin() { s.since.Store(new(time.Now())) }
-func (s *start) end()   { s.since.Store(nil) }
 
-// noteFailure takes the error of a dial or a probe.
+// end takes the time at which a probe that has passed was sent. That says nothing of a process that began later.
+func (s *start) end(asked time.Time) {
+	if since := s.since.Load(); since != nil && !since.After(asked) {
+		s.since.CompareAndSwap(since, nil)
+	}
+}
+
+// noteFailure takes the error of a dial or a probe, or one that ends the probes' connection.
 func (s *start) noteFailure(err error) {
 	// A load balancer before the apiserver takes the connection, and then ends it.
 	if errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.EOF) {
@@ -34,4 +41,24 @@ func (s *start) noteFailure(err error) {
 func (s *start) underWay() bool {
 	since := s.since.Load()
 	return since != nil && time.Since(*since) < longestStart
+}
+
+// dialWitness makes a connection for the probes. One is always open, so its end shows a restart that is too quick for any dial to fail.
+func (s *start) dialWitness(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 30 * time.Second}).DialContext(ctx, network, address) // as client-go does
+	if err != nil {
+		return nil, err
+	}
+	return witness{conn, s}, nil
+}
+
+type witness struct {
+	net.Conn
+	start *start
+}
+
+func (w witness) Read(p []byte) (int, error) {
+	n, err := w.Conn.Read(p)
+	w.start.noteFailure(err)
+	return n, err
 }

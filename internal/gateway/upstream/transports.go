@@ -52,7 +52,9 @@ type pools struct {
 }
 
 func newTransports(credentials *identity.Credentials, s *Server) (*transports, error) {
-	own, err := rest.TransportFor(credentials.Own)
+	config := rest.CopyConfig(credentials.Own)
+	config.Dial = s.start.dialWitness
+	own, err := rest.TransportFor(config)
 	proxy := credentials.Anonymous.Clone()
 	proxy.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &credentials.Proxy, nil }
 	one := s.speaking("http/1.1", credentials.Anonymous)

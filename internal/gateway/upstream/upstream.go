@@ -1,6 +1,7 @@
 // Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
 //
-// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made, or if that has forbidden it and may be ill informed. On one apiserver,
+// A request that may have had an effect is never sent again. One goes to a second apiserver only if it was not sent to the first, or if that
+// has refused it before acting, and may be ill informed. On one apiserver,
 // an HTTP/2 request is repeated only when the server has said that it did not begin it or could not parse it, and an HTTP/1.1 request only
 // on a connection that was used before, which no caller's is.
 package upstream
@@ -142,16 +143,19 @@ func (s *Set) amongHealthiest(server *Server) bool {
 
 // Send sends a request, whose URL and headers it changes, and returns who has answered. It tries the preferred apiserver first, unless that is nil.
 func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller, preferred *Server) (response *http.Response, from *Server, err error) {
-	response, from, err = s.sendToAny(r, kind, caller, preferred)
-	if err != nil || response.StatusCode != http.StatusForbidden || r.Body != nil && r.GetBody == nil {
-		return response, from, err
+	q := inquiry{method: r.Method, uri: pathOf(r), kind: kind, caller: caller}
+	for {
+		response, from, err = s.sendToAny(r, kind, caller, preferred)
+		if err != nil {
+			return nil, from, err
+		}
+		preferred = s.secondOpinion(&q, from, response.StatusCode)
+		if preferred == nil || r.Body != nil && r.GetBody == nil {
+			return response, from, nil
+		}
+		_ = response.Body.Close() // of which nothing is needed
+		r = rewound(r)
 	}
-	informed := s.podSources.betterInformed(kind, caller, from)
-	if informed == nil {
-		return response, from, nil
-	}
-	_ = response.Body.Close() // of which nothing is needed
-	return s.sendToAny(rewound(r), kind, caller, informed)
 }
 
 // rewound returns a request that can be sent again. Any body must have a GetBody.
