@@ -65,7 +65,7 @@ That run also had a kill and a restart. But the machine was so starved that neit
 
 ## Left
 
-- Events that expire together share a version. If an answer breaks between two of those, the rest are lost, as they are when a client resumes. The gateway never moves a watch by choice after a deletion.
+- Events that expire together share a version. An answer that broke between two of those lost the rest, until [this fix](bugs/a-resumed-watch-loses-deletions.md).
 - A watch through net/http is not resumed: HTTP/1.1, `kubectl`'s headers, impersonation. Nor is one in CBOR.
 - A frozen apiserver's watches wait 10 to 14 s before they move. Now that callers see nothing, that could be shorter. But under load apiservers miss their checks hundreds of times in a quarter of an hour, and each recall costs a request for every watch.
 - An apiserver that restarts listens a second before it knows the roles. A caller's first request whose dial began then can get its 403, though another apiserver is ready.

@@ -74,7 +74,7 @@ func (r *handled) RoundTrip(out *http.Request) (*http.Response, error) {
 		r.read.End(false) // a WebSocket is not followed
 	}
 	if r.forwarded(response.StatusCode, from, sent); r.endsCleanly(response.StatusCode) {
-		response.Body = watchBody{response.Body}
+		response.Body = r.watchBody(response)
 	}
 	return response, nil
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/podstatus"
+	"example.com/keyspace.git/internal/gateway/resume"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -227,7 +229,11 @@ func (f *framed) passEvents(data []byte, last bool) {
 	if !f.unread.haveRoom() {
 		f.cut = true
 		f.metrics.slowWatches.Inc()
-		f.stream.Truncate(apicall.ShortestWatch - time.Since(f.began))
+		if resume.SafeToCutAnywhere(f.head.URI) {
+			f.stream.Truncate(apicall.ShortestWatch - time.Since(f.began))
+		} else {
+			f.stream.Abort()
+		}
 		f.relay.Load().Cancel()
 	}
 }
@@ -265,7 +271,7 @@ func (f *framed) Failed(err error) {
 	case f.cut:
 	case f.status == 0:
 		f.reply(f.unanswered(err, f.method == http.MethodGet))
-	case f.endsCleanly(f.status):
+	case f.endsCleanly(f.status) && !errors.Is(err, resume.ErrUnsafeCut):
 		f.stream.Write(nil, true)
 	default:
 		f.stream.Abort()

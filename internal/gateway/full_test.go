@@ -157,7 +157,7 @@ func TestWatchesThatAreNotReadAreEndedCleanlyWhenTheirRoomIsFull(t *testing.T) {
 	}
 	var bodies []io.ReadCloser
 	for i := range watches {
-		bodies = append(bodies, nodes[i/2].open(watchPath))
+		bodies = append(bodies, nodes[i/2].open(watchPath+"&resourceVersion=1"))
 	}
 	eventually(t, "the excess to be ended", func() bool { return r.slowWatches() == watches-places })
 	if r.handler.room.Take(room.Claim{Use: room.UnreadWatch, Bytes: 64 << 10}) {
@@ -182,7 +182,7 @@ func TestAWatchThatIsBehindAtOnceIsNotEndedWithinASecond(t *testing.T) {
 		account++
 	}
 	full, began := r.handler.room.Full(), time.Now()
-	body := r.slowNode(0).open(watchPath)
+	body := r.slowNode(0).open(watchPath + "&resourceVersion=1")
 	defer body.Close()
 	eventually(t, "the watch to be cut", func() bool { return r.slowWatches() == 1 })
 	_, err := io.ReadAll(body)

@@ -10,6 +10,8 @@ import (
 
 	"example.com/keyspace.git/internal/gateway/apicall"
 	"example.com/keyspace.git/internal/gateway/front"
+	"example.com/keyspace.git/internal/gateway/resume"
+	"example.com/keyspace.git/internal/gateway/room"
 )
 
 const (
@@ -49,19 +51,24 @@ func (s *watches) planDrain() time.Duration {
 	return drain
 }
 
-// endsCleanly reports whether an answer must end cleanly, whatever has cut it short. client-go then resumes the watch, as it
+// endsCleanly reports whether an answer must end cleanly when it is cut short, as far as package resume finds that safe. client-go then resumes the watch, as it
 // does when it loses its own connection. A stream that was reset would make it list again.
 func (r *request) endsCleanly(status int) bool {
 	return r.Kind == apicall.Watch && status == http.StatusOK
 }
 
-// A watchBody ends cleanly.
-type watchBody struct{ io.ReadCloser }
+// A watchBody is that of a watch through net/http.
+type watchBody struct {
+	io.ReadCloser
+	held *unreadBytes
+}
 
-func (b watchBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if err != nil {
-		err = io.EOF
-	}
-	return n, err
+func (r *handled) watchBody(response *http.Response) watchBody {
+	held := &unreadBytes{room: r.room, claim: r.answerClaim(room.UnreadWatch)}
+	return watchBody{resume.ForCallerToResume(r.path+"?"+r.query, response, held.hold), held}
+}
+
+func (b watchBody) Close() error {
+	b.held.close()
+	return b.ReadCloser.Close()
 }

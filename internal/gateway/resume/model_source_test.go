@@ -29,7 +29,7 @@ const (
 	windowBytes     = 2 << 10
 	largestPadding  = 3 * windowBytes
 	initialObjects  = 3
-	firstVersion    = 10 // of the store, when the model begins. Each later version is one change
+	firstVersion    = 10 // of the store, when the model begins. Each later version has eventsAt
 	patienceForPing = 10 * time.Second
 )
 
@@ -37,6 +37,7 @@ const (
 type cluster struct {
 	random    *rand.Rand
 	mediaType string
+	resource  string
 	newest    int
 	servers   [3]server
 	revoked   bool
@@ -63,6 +64,14 @@ func (c *cluster) frame(kind watch.EventType, object runtime.Object) []byte {
 func object(name string, version int) *core.ConfigMap {
 	padding := strings.Repeat("a", []int{0, 10, 300, largestPadding}[version*7%11%4])
 	return &core.ConfigMap{ObjectMeta: metav1.ObjectMeta{Name: name, ResourceVersion: strconv.Itoa(version)}, Data: map[string]string{"a": padding}}
+}
+
+// eventsAt returns how many events have a version. Deletions can share one.
+func (c *cluster) eventsAt(version int) int {
+	if version%3 != 0 || version <= firstVersion || c.resource != "events" {
+		return 1
+	}
+	return 1 + version%5
 }
 
 // A source is the resume.Source of one caller. It only notes what it is asked, and step answers.
@@ -210,7 +219,10 @@ func (s *source) send(c *call, at server) {
 	c.heard = time.Now()
 	for ; c.sentUpTo < at.cached && !c.ends; c.sentUpTo++ {
 		kind := []watch.EventType{watch.Added, watch.Modified, watch.Deleted}[c.sentUpTo%3]
-		c.unsent = append(c.unsent, s.frame(kind, object("changed", c.sentUpTo+1))...)
+		events := s.eventsAt(c.sentUpTo + 1)
+		for i := range events { // in an order of this apiserver's own
+			c.unsent = append(c.unsent, s.frame(kind, object(fmt.Sprint("changed-", (i+s.at)%events), c.sentUpTo+1))...)
+		}
 	}
 	if !c.ends && s.random.IntN(40) == 0 {
 		c.unsent = append(c.unsent, s.frame(watch.Bookmark, object("", at.cached))...)

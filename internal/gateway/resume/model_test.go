@@ -30,8 +30,9 @@ type caller struct {
 
 	began, ended  time.Time
 	frames        int
-	version       int // up to which it has every change, or 0
-	initial       int // objects that it has yet to get
+	version       int             // up to which it has every change, or 0
+	ofNext        map[string]bool // the objects whose events of the next version it has
+	initial       int             // objects that it has yet to get
 	placeUnknown  bool
 	marksEnd      bool
 	unread, held  int
@@ -53,7 +54,8 @@ func newCaller(t *testing.T, c *cluster) *caller {
 	} else if !strings.Contains(form, "Events=false") {
 		r.initial = initialObjects
 	}
-	uri := "/api/v1/configmaps?watch=true&" + form
+	r.ofNext = map[string]bool{}
+	uri := "/api/v1/" + c.resource + "?watch=true&" + form
 	if c.random.IntN(4) > 0 {
 		r.timeout = time.Duration(1+c.random.IntN(300)) * time.Second
 		uri += fmt.Sprint("&timeoutSeconds=", r.timeout.Seconds())
@@ -79,14 +81,16 @@ func (r *caller) Began(status int, _ []h2.Field, _ bool) {
 }
 
 func (r *caller) Received(data []byte, last bool) {
+	if last { // which may come on a goroutine of the Watch's
+		r.later(func() { r.Received(data, false) })
+		r.Failed(nil)
+		return
+	}
 	if !r.ended.IsZero() {
 		r.t.Error("bytes came after the end")
 	}
 	if r.unread += len(data); len(data) > 0 {
 		r.check(data)
-	}
-	if last {
-		r.Failed(nil)
 	}
 }
 
@@ -106,10 +110,16 @@ func (r *caller) check(data []byte) {
 		if r.initial < 0 {
 			r.t.Error("an initial event came again")
 		}
-	case r.initial > 0, event.Type == watch.Bookmark && version != r.version, event.Type != watch.Bookmark && version != r.version+1:
+	case r.initial > 0, event.Type == watch.Bookmark && (version != r.version || len(r.ofNext) > 0), event.Type != watch.Bookmark && version != r.version+1:
 		r.t.Errorf("%s of version %d came after version %d, with %d initial events to go", event.Type, version, r.version, r.initial)
+	case r.ofNext[string(event.Name)]:
+		r.t.Errorf("an event of version %d came again", version)
 	default:
-		r.version = version
+		r.ofNext[string(event.Name)] = true
+		if event.Type == watch.Bookmark || len(r.ofNext) == r.eventsAt(version) {
+			r.version = version
+			clear(r.ofNext)
+		}
 		beganWithObjects := r.frames > initialObjects && !r.marksEnd && !strings.Contains(r.watch.URI, "Events=false")
 		r.placeUnknown = r.placeUnknown && beganWithObjects && event.Type == watch.Added
 	}
@@ -127,6 +137,8 @@ func (r *caller) justifyEnd(at time.Time) {
 	r.ended = at
 	lasted := r.ended.Sub(r.began)
 	switch {
+	case !r.expired && (len(r.ofNext) > 0 || r.initial > 0 && r.frames > 0 && !r.marksEnd):
+		r.t.Error("it ended with no error, where a client that resumes from its last event would miss others")
 	case r.left:
 		r.cause = "left"
 	case r.began.IsZero():
@@ -222,6 +234,7 @@ func (r *caller) tick(changes, reads bool) {
 // play returns why the watch ended.
 func play(t *testing.T, seed uint64) (cause string, requests int) {
 	c := &cluster{random: rand.New(rand.NewPCG(seed, 0)), newest: firstVersion, mediaType: []string{runtime.ContentTypeJSON, runtime.ContentTypeProtobuf}[seed%2]}
+	c.resource = []string{"configmaps", "events"}[seed/2%2]
 	for i := range c.servers {
 		c.servers[i] = server{oldest: 1, cached: firstVersion}
 	}

@@ -14,17 +14,19 @@ import (
 
 // progress is what the events that a caller has been given show of its place in the history.
 type progress struct {
-	any     bool   // it has had an event
-	version uint64 // of the last, or 0 if that has none that is a number
+	any   bool // it has had an event
+	place watchstream.Place
 	// A watch may begin with an ADDED for every object, in no order of versions. Any other type shows that those are over.
 	// If the caller asked for sendInitialEvents, they are over only with the bookmark that says so.
 	notOnlyAdded, initialEventsEnded bool
 }
 
-func (p *progress) note(event watchstream.Event) {
-	p.any, p.version = true, versionOf(string(event.ResourceVersion))
+// note reports false for an event that the caller has had.
+func (p *progress) note(event watchstream.Event) (isNew bool) {
+	p.any = true
 	p.notOnlyAdded = p.notOnlyAdded || event.Type != watch.Added
 	p.initialEventsEnded = p.initialEventsEnded || event.EndsInitialEvents()
+	return p.place.Take(event, versionOf(string(event.ResourceVersion)))
 }
 
 func versionOf(text string) uint64 {
@@ -58,16 +60,21 @@ func (r request) versionAfter(p progress) uint64 {
 	var marksEnd bool
 	asked := r.query["sendInitialEvents"]
 	_ = runtime.Convert_Slice_string_To_bool(&asked, &marksEnd, nil) // which cannot fail
-	first := versionOf(r.query.Get("resourceVersion"))
-	beginsWithEveryObject := first == 0 && len(asked) == 0
 	switch {
-	case marksEnd && !p.initialEventsEnded, beginsWithEveryObject && !p.notOnlyAdded:
+	case marksEnd && !p.initialEventsEnded, r.beginsWithEveryObject() && !p.notOnlyAdded:
 		return 0
 	case p.any:
-		return p.version
+		return p.place.Complete()
 	default:
-		return first
+		return r.version()
 	}
+}
+
+func (r request) version() uint64 { return versionOf(r.query.Get("resourceVersion")) }
+
+// beginsWithEveryObject reports whether the watch has initial events whose end nothing marks.
+func (r request) beginsWithEveryObject() bool {
+	return r.version() == 0 && !r.query.Has("sendInitialEvents")
 }
 
 // rest returns the URI that asks for the changes after a version, until a deadline unless that is zero. It changes the request.

@@ -3,6 +3,7 @@
 // It passes on only whole frames, and notes the version of each. When the answer breaks off, it asks for the rest, as the caller would have.
 // So the caller sees no break, and the apiserver judges its rights again. Whatever it is not sure of, it leaves to the caller, by ending the watch:
 // one that is cut among its initial events, one whose frames it cannot read, and one that an apiserver now refuses.
+// cut.go says when the caller must then list again, and body.go does that for the watches that the gateway never resumes.
 package resume
 
 import (
@@ -68,6 +69,7 @@ type Watch struct {
 	// These belong to whoever acts for the watch: an answer's Receiver, or what ends a wait.
 	began     time.Time // or zero, until the caller has the head
 	following bool      // the frames can be read
+	failed    bool      // the caller has been given an error
 	splitter  watchstream.Splitter
 	progress  progress
 	answer    answer
@@ -181,12 +183,13 @@ func (w *Watch) takeFrame(data []byte) (rest []byte) {
 		w.drop() // and ask again
 		return nil
 	case event.Type == watch.Error:
-		w.answer.final = true
+		w.answer.final, w.failed = true, true
 	case event.Type == watch.Bookmark && versionOf(string(event.ResourceVersion)) < w.answer.from: // from an apiserver that is behind the last
 		return rest
+	case !w.progress.note(event):
+		return rest
 	default:
-		w.progress.note(event)
-		w.moveIfSurplus(event)
+		w.moveIfSurplus()
 	}
 	w.pass(frame)
 	return rest
@@ -201,9 +204,8 @@ func isExpiry(failure watchstream.Event) bool {
 }
 
 // moveIfSurplus moves a watch only just after an event or a bookmark, when it has a version that every apiserver still knows.
-// It leaves out deletions, since Events that expire together share a version.
-func (w *Watch) moveIfSurplus(after watchstream.Event) {
-	if w.answer.moving || after.Type == watch.Deleted || !w.Source.Shedding() || time.Since(w.answer.accepted) < steadyAfter {
+func (w *Watch) moveIfSurplus() {
+	if w.answer.moving || !w.Source.Shedding() || time.Since(w.answer.accepted) < steadyAfter {
 		return
 	}
 	if parse(w.URI).versionAfter(w.progress) != 0 && w.Source.Shed() {
@@ -320,6 +322,7 @@ func (w *Watch) askAgain(seat *time.Timer) {
 		return
 	}
 	request := parse(w.URI)
+	w.progress.place.Rewind()
 	w.resumption.seat, w.answer = seat, answer{from: request.versionAfter(w.progress), secondOpinion: w.expiry != nil}
 	w.Source.Ask(request.rest(w.answer.from, w.resumption.deadline), w.answer.secondOpinion)
 }
@@ -354,9 +357,14 @@ func (w *Watch) finish(data []byte, err error) {
 	if w.resumption != nil {
 		w.resumption.end.Stop()
 	}
-	if err != nil {
-		w.Caller.Failed(err)
-	} else {
+	switch {
+	case err == nil:
 		w.Caller.Received(data, true)
+	case !w.following && w.progress.any && !SafeToCutAnywhere(w.URI):
+		w.Caller.Failed(ErrUnsafeCut)
+	case !w.failed && !w.progress.safeToCut(w.URI):
+		w.Caller.Received(listAgain(w.splitter.Encoding), true)
+	default:
+		w.Caller.Failed(err)
 	}
 }
