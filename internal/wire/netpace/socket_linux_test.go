@@ -80,8 +80,10 @@ func TestASocketIsHeldBackOnlyWhileItsPeerLags(t *testing.T) {
 		}
 	}
 	const size = 16 << 20
-	pacer.Count(size)
 	go func() { _, _ = server.Write(make([]byte, size)) }()
+	_, err := client.Read(make([]byte, 1)) // a socket that stays quiet for 50 ms after the count is no longer watched
+	must(t, err)
+	pacer.Count(size)
 	await(true)
 	go func() { _, _ = io.Copy(io.Discard, client) }()
 	await(false)
