@@ -17,10 +17,12 @@ const (
 	Version9Release = "22ef8551"
 	// RollingRelease speaks the cluster version before this build's newest.
 	RollingRelease = "f84e26c8"
+	// NewestRelease speaks the same cluster versions as this build.
+	NewestRelease = "fa530fa4"
 )
 
 // Releases has them all, from the oldest on.
-var Releases = []string{FirstRelease, SecondRelease, ThirdRelease, LastRelease, Version9Release, RollingRelease}
+var Releases = []string{FirstRelease, SecondRelease, ThirdRelease, LastRelease, Version9Release, RollingRelease, NewestRelease}
 
 // Release returns the program of an earlier release, built from the repository's history.
 // It skips the test in a copy that lacks that history, except in CI.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
@@ -75,6 +76,39 @@ func TestTheLastReleaseRollsToThisBuildAndBackUnderLoad(t *testing.T) {
 		if said := read(t, name); strings.Contains(said, "is an old copy") || strings.Contains(said, "panic: ") {
 			t.Errorf("%s says:\n%s", name, said)
 		}
+	}
+}
+
+// Each machine runs each build while another machine runs the other, so old routers meet new leaders, and new routers old ones.
+func TestTheNewestReleaseRunsBesideThisBuildUnderLoad(t *testing.T) {
+	t.Parallel()
+	harness.Cores(t, 2)
+	old, this := harness.Release(t, harness.NewestRelease), harness.Binary(t, false)
+	u := startUpgradeOf(t, old, rollingLayout)
+	loads := map[string]*workload.Run{
+		"leases": u.record("leases", workload.Options{Renewals: 100, Impatient: true}),
+		"events": u.record("events", workload.Options{Renewals: 300, Stripes: 2, Impatient: true}),
+	}
+	for _, onThisBuild := range [][]string{{"a"}, {"b", "c"}} {
+		u.install(old, upgraded...)
+		u.install(this, onThisBuild...)
+		u.change("restart")
+		for _, endpoint := range u.waitReady().Endpoints {
+			for _, key := range []string{"/other", "/registry/leases/other", "/registry/events/other"} {
+				expectConflict(t, u.Dial(nil, endpoint), key)
+			}
+		}
+		u.change("check")
+	}
+	u.judge(loads)
+}
+
+func expectConflict(t *testing.T, client *clientv3.Client, key string) {
+	t.Helper()
+	put(t, client, key, "first")
+	created, err := client.Txn(patient(t)).If(clientv3.Compare(clientv3.ModRevision(key), "=", 0)).Then(clientv3.OpPut(key, "second")).Else(clientv3.OpGet(key)).Commit()
+	if err != nil || created.Succeeded || string(created.Responses[0].GetResponseRange().Kvs[0].Value) != "first" {
+		t.Errorf("a second create of %s at %s gave %v, %v", key, client.Endpoints(), created, err)
 	}
 }
 

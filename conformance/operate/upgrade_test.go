@@ -69,7 +69,8 @@ func TestEveryReleaseIsUpgradedByAStopOfEveryMachine(t *testing.T) {
 			u := startUpgradeOf(t, old, small)
 			client := u.Dial(nil, u.waitReady().Endpoints...)
 			put(t, client, "key", "saved")
-			hasCatalog := release == harness.Version9Release || release == harness.RollingRelease
+			rolls := release == harness.RollingRelease || release == harness.NewestRelease
+			hasCatalog := rolls || release == harness.Version9Release
 			if hasCatalog {
 				edited := filepath.Join(t.TempDir(), "edited.yaml")
 				write(t, edited, read(t, u.ConfigFile)+hiding)
@@ -78,14 +79,16 @@ func TestEveryReleaseIsUpgradedByAStopOfEveryMachine(t *testing.T) {
 				}
 			}
 			u.install(u.Executable, upgraded...)
-			if release != harness.RollingRelease {
+			if !rolls {
 				refused(t, u.Cluster, adminapi.UpgradeByFullStop, "restart", "--config", u.ConfigFile)
 			}
 			u.stopAllAndStart()
 			expect(t, client, "key", "saved")
 			expectDenied(t, client, "/secret/a", hasCatalog)
-			u.expectVersion(version.Oldest)
-			u.change("finalize")
+			if release != harness.NewestRelease {
+				u.expectVersion(version.Oldest)
+				u.change("finalize")
+			}
 			u.expectVersion(version.Newest)
 			u.change("check")
 		})

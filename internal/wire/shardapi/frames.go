@@ -70,32 +70,27 @@ type WriteAnswer struct {
 	Seq, Term uint64
 	// BeforeLog says that a replica's checks refused this attempt. Whatever its code, that says nothing of any other attempt.
 	BeforeLog bool
-	// Settled is set if the write is a swap that failed, and Reply is that of a read by key under this stamp. It needs cluster version 11.
+	// Settled is set if the write is a swap that failed, and Reply is that of a read by key under this stamp.
+	// It travels as RetryAfter, which an OK has no use for. So a router of fa530fa4 ignores it, and reads again.
 	Settled Stamp
 	Reply   Reply
 }
 
-// settledAnswer stands in the place of BeforeLog, and a stamp follows it.
-const settledAnswer = 2
-
 // Append appends the answer's encoding to b.
 func (a WriteAnswer) Append(b []byte) []byte {
-	if b = codec.AppendUint(codec.AppendUint(b, a.Seq), a.Term); a.Settled != 0 {
-		return a.Reply.Append(a.Settled.Append(append(b, settledAnswer)))
+	if a.Reply.Code == OK {
+		a.Reply.RetryAfter = time.Duration(a.Settled)
 	}
-	return a.Reply.Append(codec.AppendBool(b, a.BeforeLog))
+	return a.Reply.Append(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, a.Seq), a.Term), a.BeforeLog))
 }
 
 // ParseWriteAnswer decodes what WriteAnswer.Append wrote.
 func ParseWriteAnswer(b []byte) (WriteAnswer, error) {
 	r := codec.NewReader(b)
-	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint()}
-	if kind := r.Byte(); kind == settledAnswer {
-		a.Settled = Stamp(r.Int())
-	} else {
-		a.BeforeLog = kind != 0
+	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint(), BeforeLog: r.Bool(), Reply: ReadReply(&r)}
+	if a.Reply.Code == OK {
+		a.Settled, a.Reply.RetryAfter = Stamp(a.Reply.RetryAfter), 0
 	}
-	a.Reply = ReadReply(&r)
 	return a, r.Err()
 }
 

@@ -33,6 +33,7 @@ func TestRoundTrips(t *testing.T) {
 	reply := Reply{Code: Refused, Revision: 9, RetryAfter: 8, Body: body}
 	roundTrip(t, ParseWriteRequest, WriteRequest{Term: 1, AppendBy: -2, Cost: 3, InDoubt: true, Command: Command{Session: 4, Seq: 6, Floor: 5, Op: OpTxn, Body: body}})
 	roundTrip(t, ParseWriteAnswer, WriteAnswer{Seq: 1, Term: 2, Reply: reply})
+	roundTrip(t, ParseWriteAnswer, WriteAnswer{Seq: 1, Term: 2, Settled: 3, Reply: Reply{Revision: 9, Body: body}})
 	roundTrip(t, ParseReadRequest, ReadRequest{ID: 1, Op: OpRange, Linearizable: true, MinRevision: 2, Reign: Reign{4, 3, 4, 5, 6}, Body: body})
 	roundTrip(t, ParseReadAnswer, ReadAnswer{ID: 1, Reply: reply})
 	roundTrip(t, ParseBeacon, Beacon{History: 1, Term: 2, Index: 3, Serving: true, Healthy: true, Clock: 4, Revision: 6, Bytes: 7, BudgetBytes: 8, SilentFor: 9, Roster: 10, Voters: 3, Voteless: true})

@@ -28,7 +28,7 @@ func Only(id uint64) Unreached { return Unreached(roster.Bit(id)) }
 // Append appends the encoding to b.
 func (u Unreached) Append(b []byte) []byte { return codec.AppendUint(b, uint64(u)) }
 
-// A Complaint is what a FrameUnreached carries. A replica before cluster version 11 reads only its first field, and a router sends only that.
+// A Complaint is what a FrameUnreached carries. A replica of fa530fa4 reads only its first field, and such a router sends only that.
 type Complaint struct {
 	Unreached Unreached
 	Cut       Unreached // those of them to which no new connection opens either
