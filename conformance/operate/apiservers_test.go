@@ -2,13 +2,17 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -44,7 +48,11 @@ func TestAnApiserverWithItsOwnRoutersOutlivesAnyOtherMachine(t *testing.T) {
 	if err := putOften(client, 8*time.Second); err != nil {
 		t.Error(err)
 	}
-	knownbug.Shows(t, "calls stall at a router whose machine has vanished", putOften(careless, 3*time.Second))
+	stalled := putOften(careless, 3*time.Second)
+	if stalled != nil && !ranOutOfTime(stalled) {
+		t.Errorf("the put did not only stall: %v", stalled)
+	}
+	knownbug.Shows(t, "calls stall at a router whose machine has vanished", stalled)
 	f.signalMachine(onB, "b", syscall.SIGCONT)
 	f.waitReady()
 
@@ -54,4 +62,8 @@ func TestAnApiserverWithItsOwnRoutersOutlivesAnyOtherMachine(t *testing.T) {
 	f.change("replace-machine", "b", "d")
 	expect(t, f.Dial(nil, endpoints("d")...), "key", "after")
 	expect(t, client, "key", "after")
+}
+
+func ranOutOfTime(err error) bool {
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, rpctypes.ErrTimeout) || status.Code(err) == codes.DeadlineExceeded
 }

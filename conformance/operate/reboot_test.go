@@ -2,11 +2,14 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
@@ -87,6 +90,9 @@ func TestAPowerCutWithOneMachineDead(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err := client.Get(ctx, "key")
+	if err != nil && !ranOutOfTime(err) && !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("the get failed for more than the want of a leader: %v", err)
+	}
 	knownbug.Shows(t, "with one machine of three dead, a power cut of a second stops the shard", err)
 
 	if out := f.change("vouch", "b", "--accept-data-loss"); !strings.Contains(out, "votes again") {

@@ -171,6 +171,9 @@ func TestCreditKeepsItsLatencyOnASlowDiskWhateverTheLuck(t *testing.T) {
 		p.run(2 * time.Second)
 		if _, latency := p.run(15 * time.Second); latency > 60*ms {
 			missed = fmt.Errorf("with seed %d, writes take %v", seed, latency)
+			if latency > 80*ms {
+				t.Errorf("that is worse than the known bug: %v", missed)
+			}
 		}
 	}
 	knownbug.Shows(t, "credit overshoots on a slow disk", missed)
@@ -232,6 +235,9 @@ func TestQuietTenantsPassAStarvedShard(t *testing.T) {
 	var slow error
 	if _, latency := p.run(20 * time.Second); latency > 50*ms {
 		slow = fmt.Errorf("writes take %v", latency)
+		if latency > 300*ms {
+			t.Errorf("that is worse than the known bug: %v", slow)
+		}
 	}
 	knownbug.Shows(t, "quiet tenants wait on a shard that is short of CPU", slow)
 }

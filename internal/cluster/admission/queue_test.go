@@ -132,6 +132,9 @@ func TestQuietTenantsPassTheOnsetOfACrowd(t *testing.T) {
 	var slow error
 	if longest := slices.Max(quiet.waits); longest > 50*ms {
 		slow = fmt.Errorf("a quiet request waited %v", longest)
+		if longest > 750*ms {
+			t.Errorf("that is worse than the known bug: %v", slow)
+		}
 	}
 	knownbug.Shows(t, "quiet tenants wait as a crowd begins to flood", slow)
 }

@@ -17,8 +17,8 @@ type hang struct {
 	quietFrom, stall time.Duration
 }
 
-// refusal returns an error if the quiet namespace is refused after the first five seconds.
-func (h hang) refusal(t *testing.T) (err error) {
+// refusal returns an error if the quiet namespace is refused after the first five seconds, and the time of the last refusal.
+func (h hang) refusal(t *testing.T) (last time.Duration, err error) {
 	synctest.Test(t, func(*testing.T) {
 		lenient := policy
 		lenient.LeastSeats, lenient.MostOverdue = 8, 128
@@ -39,11 +39,12 @@ func (h hang) refusal(t *testing.T) (err error) {
 			turn := <-join(g, "quiet", 2)
 			time.Sleep(takes)
 			if turn.Leave(true); turn == nil && time.Since(began) > 5*time.Second {
-				err = fmt.Errorf("%+v: a quiet namespace was refused after %v", h, time.Since(began))
+				last = time.Since(began)
+				err = fmt.Errorf("%+v: a quiet namespace was refused after %v", h, last)
 			}
 		}
 	})
-	return err
+	return last, err
 }
 
 func TestSlowRequestsOfSeveralNamespacesLeaveSeatsForOthers(t *testing.T) {
@@ -54,12 +55,16 @@ func TestSlowRequestsOfSeveralNamespacesLeaveSeatsForOthers(t *testing.T) {
 		{40, 120, 5 * time.Second, 1200 * time.Millisecond},
 		{1000, 50, 0, 0},
 	} {
-		if err := h.refusal(t); err != nil {
+		if _, err := h.refusal(t); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
 func TestANamespaceThatFirstWritesDuringAWideHangGetsASeat(t *testing.T) {
-	knownbug.Shows(t, "a hung webhook for very many namespaces", hang{1000, 50, 5 * time.Second, 0}.refusal(t))
+	last, err := hang{1000, 50, 5 * time.Second, 0}.refusal(t)
+	if last > 10*time.Second {
+		t.Errorf("that is worse than the known bug, which ends with the first hung request: %v", err)
+	}
+	knownbug.Shows(t, "a hung webhook for very many namespaces", err)
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // to a new history, since it has yet to hear that the second has begun to lead in the old one. About one seed in ten has that timing.
 func TestAnOldDiskAtTheFirstElectionDoesNotStopAGroup(t *testing.T) {
 	var broken error
-	for seed := uint64(0); seed < 200 && broken == nil; seed++ {
+	for seed := uint64(0); seed < 200; seed++ {
 		w := newWorld(seed, nil)
 		t.Cleanup(w.stop)
 		w.start(3, 3)
@@ -41,6 +42,9 @@ func TestAnOldDiskAtTheFirstElectionDoesNotStopAGroup(t *testing.T) {
 		old.startAfter(0)
 		if !w.runUntil(5*time.Second, w.writesSince(w.now)) {
 			broken = fmt.Errorf("seed %d: no write succeeds: %s", seed, first.process.node.Status().Waiting)
+			if !strings.Contains(broken.Error(), "2 of 3 replicas have lost data") {
+				t.Errorf("that is not the known bug: %v", broken)
+			}
 		}
 	}
 	knownbug.Shows(t, "a new group stays down if a disk goes back to an old copy during its first election", broken)
