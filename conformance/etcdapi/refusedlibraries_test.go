@@ -23,15 +23,14 @@ func TestEveryLibraryIsToldOfARefusedWatch(t *testing.T) {
 	writer := cluster.Client("")
 	clusterID := get(t, writer, "key").Header.ClusterId
 	const (
-		asEtcd    = "created, canceled, why"
-		compacted = "canceled, compacted, why"
-		ended     = "stream ended, why"
+		asEtcd = "created, canceled, why"
+		ended  = "stream ended, why"
 	)
 	for agent, want := range map[string]struct{ alone, beside []string }{
 		"grpc-go/1.85.0": {[]string{asEtcd}, []string{asEtcd}},
 		nodeAgent:        {[]string{asEtcd, ended}, []string{"created", "canceled, why"}},
-		"grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)": {[]string{ended}, []string{"created", compacted}},
-		"some-library/1": {[]string{"created", compacted}, []string{"created", compacted}},
+		"grpc-python/1.51.1 grpc-c/29.0.0 (linux; chttp2)": {[]string{ended}, []string{ended}},
+		"some-library/1": {[]string{ended}, []string{ended}},
 	} {
 		t.Run(agent, func(t *testing.T) {
 			client := dialAs(t, agent, cluster.Endpoints("")[0])
@@ -41,6 +40,10 @@ func TestEveryLibraryIsToldOfARefusedWatch(t *testing.T) {
 			stream.expect("created")
 			stream.create("/")
 			stream.expect(want.beside...)
+			if want.beside[0] == ended {
+				stream = client.watch(t, clusterID, agent+"/first")
+				stream.expect("created")
+			}
 			stream.create(agent + "/later")
 			stream.expect("created")
 			for _, key := range []string{agent + "/first", agent + "/later"} {

@@ -55,8 +55,7 @@ func registerOverflow(metrics prometheus.Registerer, servers []*rpc.Server) {
 var watchDialects = map[rpc.Library]fanout.Dialect{
 	rpc.GoLibrary:      fanout.GoDialect,
 	rpc.NodeLibrary:    fanout.NodeDialect,
-	rpc.PythonLibrary:  fanout.PythonDialect,
-	rpc.UnknownLibrary: fanout.UnknownDialect,
+	rpc.UnknownLibrary: fanout.OtherDialect,
 }
 
 // watch serves a stream until ctx ends, but returns at once.

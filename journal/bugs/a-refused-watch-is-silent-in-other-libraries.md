@@ -48,3 +48,5 @@ In Node the refusal then comes just after `create()` has succeeded, and the libr
 A client that sends its next creation on an empty stream just as that ends gets the refusal's error for it. Neither library does: one waits for each answer, and the other asks again.
 
 **Tests.** `TestEveryLibraryIsToldOfARefusedWatch` checks each library's answers, the cluster ID, and watches from before and after. `internal/router/fanout/refusal_test.go` has creations that are sent together, and chosen IDs.
+
+The "compacted" for Python and unknown libraries [has since gone](a-refused-watch-was-called-compacted.md).

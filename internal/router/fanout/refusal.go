@@ -17,10 +17,8 @@ const (
 	// NodeDialect is that of npm's etcd3. It reports etcd's refusal, but creates no more watches on that stream.
 	// It also reports the reason of a later cancellation. If the stream ends, it opens another for the watches that it has left.
 	NodeDialect
-	// PythonDialect is that of python-etcd3, which reports only a compaction, or the end of the stream.
-	PythonDialect
-	// UnknownDialect is taken to report only a compaction, since no watcher can do without that.
-	UnknownDialect
+	// OtherDialect is taken to report only a compaction, or the end of the stream, as python-etcd3 does.
+	OtherDialect
 )
 
 // reportsCancellation reports whether a caller learns that its watch was canceled, if no compaction is named.
@@ -30,7 +28,7 @@ func (d Dialect) reportsCancellation() bool { return d == GoDialect || d == Node
 // last watch ends first. So on a stream without watches, the creation that follows a refusal waits for refusalPause.
 const refusalPause = 100 * time.Millisecond
 
-// refuse answers the oldest request, which is a creation, in a form that the client's library reports and that spares its other watches.
+// refuse answers the oldest request, which is a creation, in a form that the client's library reports, and that spares its other watches if a true one can.
 func (s *stream) refuse(create *pb.WatchCreateRequest, reply response, why error) {
 	dialect, reason := s.client.Dialect, status.Convert(why).Message()
 	alone := len(s.watchers) == 0 && len(s.requests) == 1
@@ -45,12 +43,10 @@ func (s *stream) refuse(create *pb.WatchCreateRequest, reply response, why error
 	case dialect == NodeDialect && alone:
 		s.refuseAsEtcd(reply, reason)
 		s.conn.Abort(why)
-	case dialect == PythonDialect && alone:
-		s.conn.Abort(why)
-	case dialect.reportsCancellation():
+	case dialect == NodeDialect:
 		s.createAndCancel(create, reply, response{reason: reason})
 	default:
-		s.createAndCancel(create, reply, response{compacted: 1, reason: reason})
+		s.conn.Abort(why)
 	}
 }
 

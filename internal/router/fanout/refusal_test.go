@@ -24,22 +24,20 @@ func TestOnlyAStreamWithoutWatchesPausesAfterARefusal(t *testing.T) {
 	})
 }
 
-func TestNoRefusalEndsAStreamThatHasAnotherRequestWaiting(t *testing.T) {
-	for _, dialect := range []Dialect{NodeDialect, PythonDialect} {
-		withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
-			c := dialAs(t, dialect, s.resolve, false, testRoomBytes)
-			// The stream is not woken for the first, so it reads the two together.
-			c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefix("a", -1)}})
-			c.create(prefix("b", 0))
-			created, canceled := c.next(), c.next()
-			if !created.Created || !canceled.Canceled || canceled.WatchId != created.WatchId {
-				t.Errorf("dialect %d was refused with %v and %v", dialect, created, canceled)
-			}
-			c.expect("1@1 created")
-			s.put("b1", "")
-			c.expect("1@2 b1")
-		})
-	}
+func TestNoRefusalEndsANodeStreamThatHasAnotherRequestWaiting(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
+		c := dialAs(t, NodeDialect, s.resolve, false, testRoomBytes)
+		// The stream is not woken for the first, so it reads the two together.
+		c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: prefix("a", -1)}})
+		c.create(prefix("b", 0))
+		created, canceled := c.next(), c.next()
+		if !created.Created || !canceled.Canceled || canceled.WatchId != created.WatchId {
+			t.Errorf("it was refused with %v and %v", created, canceled)
+		}
+		c.expect("1@1 created")
+		s.put("b1", "")
+		c.expect("1@2 b1")
+	})
 }
 
 func TestARefusalCancelsOnlyTheIDThatWasAskedFor(t *testing.T) {

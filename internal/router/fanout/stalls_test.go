@@ -55,7 +55,7 @@ func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, whole *testShard, mixed *testClient) {
 		s := addStripe(whole)
 		alone, strict, late := dial(t, s.resolve, false), dial(t, s.resolve, true), dial(t, s.resolve, false)
-		python := dialAs(t, PythonDialect, s.resolve, false, testRoomBytes)
+		python := dialAs(t, OtherDialect, s.resolve, false, testRoomBytes)
 		for _, c := range []*testClient{alone, strict, mixed, python} {
 			c.watch(prefix("a", 0))
 		}

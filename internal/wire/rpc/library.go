@@ -12,7 +12,6 @@ const (
 	// so a call that has been given up is reset ahead of the answer to any later ping.
 	GoLibrary
 	NodeLibrary
-	PythonLibrary
 )
 
 const (
@@ -31,8 +30,6 @@ func libraryOf(userAgent string) Library {
 			return GoLibrary
 		case strings.HasPrefix(product, "grpc-node-js/"):
 			return NodeLibrary
-		case strings.HasPrefix(product, "grpc-python"): // its asyncio flavor too
-			return PythonLibrary
 		}
 	}
 	return UnknownLibrary
