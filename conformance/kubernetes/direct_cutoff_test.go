@@ -37,7 +37,7 @@ func TestAGatewayThatIsCutOffStopsGoingByOldSettings(t *testing.T) {
 	must(t, createEvent(t.Context())) // since no apiserver runs
 
 	startEncrypting("events")
-	d.gateway.awaitLog(t, `write="create events" because=.*the store shows that one runs`)
+	d.gateway.awaitLog(t, `write="create events" because=.*one may run with other settings`)
 	if !fails(createEvent) {
 		t.Error("an Event was stored in plain text")
 	}
@@ -45,7 +45,7 @@ func TestAGatewayThatIsCutOffStopsGoingByOldSettings(t *testing.T) {
 
 	d.killAPIServer(t, 2)
 	startEncrypting("leases.coordination.k8s.io")
-	d.gateway.awaitLog(t, `write="update leases" because=.*now encrypts Leases`)
+	d.gateway.awaitLog(t, `write="update leases" because=.*encrypts its own Lease otherwise`)
 	if !fails(d.renew) {
 		t.Error("a Lease was stored in plain text")
 	}

@@ -1,6 +1,7 @@
 package clearance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -61,21 +62,23 @@ type auditTest struct {
 	err  error
 	at   time.Time
 	wait time.Duration // before a failed or inherited one is repeated
-	// inherited says that it was passed under the apiserver's earlier settings. It counts until a test under the present ones concludes.
-	inherited bool
+	// inherited is a finding's. Such a pass counts until a test under the present settings concludes, or it expires.
+	inherited *moment
 }
 
-func (t auditTest) due() bool { return (t.err != nil || t.inherited) && time.Since(t.at) >= t.wait }
+func (t auditTest) due() bool {
+	return (t.err != nil || t.inherited != nil) && time.Since(t.at) >= t.wait
+}
 
-// successor returns the policy of an apiserver that has loaded its settings anew. p may be nil.
-func (p *auditPolicy) successor(exists bool) *auditPolicy {
+// successor returns the policy of an apiserver that has loaded its settings anew, and was last seen with the old ones at some moment. p may be nil.
+func (p *auditPolicy) successor(exists bool, last moment) *auditPolicy {
 	next := &auditPolicy{exists: exists, wanted: make(chan scope, mostWanted)}
 	if p == nil || !exists {
 		return next
 	}
 	for s, test := range p.tests.Range {
-		if test.(auditTest).err == nil {
-			next.tests.Store(s, auditTest{inherited: true})
+		if test := test.(auditTest); test.err == nil {
+			next.tests.Store(s, auditTest{inherited: cmp.Or(test.inherited, &last)})
 		}
 	}
 	return next
@@ -88,16 +91,16 @@ func (p *auditPolicy) lastTest(s scope) auditTest {
 	return auditTest{err: errUntested}
 }
 
-// skips reports whether the policy is known to log no write of a scope. If that needs a test, it asks for one.
-func (p *auditPolicy) skips(s scope) bool {
-	last := p.lastTest(s)
-	if last.due() && len(p.wanted) < mostWanted {
-		select {
-		case p.wanted <- scope{s.op, strings.Clone(s.namespace), s.groups}:
-		default:
-		}
+// want asks for a test of a scope.
+func (p *auditPolicy) want(s scope) {
+	if len(p.wanted) == mostWanted {
+		return
 	}
-	return last.err == nil
+	s.namespace = strings.Clone(s.namespace)
+	select {
+	case p.wanted <- s:
+	default:
+	}
 }
 
 // takeWanted returns each scope once. Only one goroutine may call it.
@@ -126,19 +129,24 @@ func (p *auditPolicy) fault(op Op, files *rules, goesByItsCopy bool) error {
 	}
 }
 
-// mayLog reports whether the apiserver has been found to log such a write, or could get a forwarded one and has not shown that it would leave that out.
-func (i *inspector) mayLog(op Op, node user.Info, namespace string) bool {
-	p := i.policy.Load()
-	switch {
-	case p == nil:
-		return i.server.Ready()
-	case !p.exists:
-		return false
-	case i.server.Ready():
-		return !p.skips(scopeOf(op, node, namespace))
-	default:
-		return objects(p.lastTest(scopeOf(op, node, namespace)).err)
+// judgeAudit reports whether the apiserver has shown that it logs no write of a scope, and asks for a test if one is due.
+// It blocks them if it has been found to log them, or could get a forwarded one and has not shown that.
+func (i *inspector) judgeAudit(s scope) (passes, blocks bool) {
+	p, ready := i.policy.Load(), i.server.Ready()
+	if p == nil {
+		return false, ready
 	}
+	if !p.exists {
+		return true, false
+	}
+	last := p.lastTest(s)
+	if ready && last.due() {
+		p.want(s)
+	}
+	if last.inherited != nil && i.clock.expired(*last.inherited) {
+		return false, ready && s.op.Resource() == Events
+	}
+	return last.err == nil, last.err != nil && ready || objects(last.err)
 }
 
 func (i *inspector) testWanted(ctx context.Context) {
@@ -155,7 +163,7 @@ func (i *inspector) testWanted(ctx context.Context) {
 func (i *inspector) testTogether(ctx context.Context, p *auditPolicy, wanted []scope) {
 	scopes := slices.DeleteFunc(slices.Clone(wanted), func(s scope) bool {
 		last := p.lastTest(s)
-		return !last.inherited && !errors.Is(last.err, errUntested)
+		return last.inherited == nil && !errors.Is(last.err, errUntested)
 	})
 	each := max(fewestFeigned, 2*p.noise)
 	if scopes = scopes[:min(len(scopes), mostFeignedTogether/each)]; len(scopes) < 2 {
@@ -183,9 +191,12 @@ func (i *inspector) testPolicy(ctx context.Context, s scope) {
 	if ctx.Err() != nil {
 		return
 	}
-	inherited := last.inherited && !concluded(err)
+	inherited := last.inherited
+	if concluded(err) {
+		inherited = nil
+	}
 	switch {
-	case inherited, err != nil && objects(last.err):
+	case inherited != nil, err != nil && objects(last.err):
 		err = last.err
 	case objects(err) && s != scope{op: s.op}:
 		i.options.Log.Warn("forwarding some writes, in spite of --direct", "write", s.op, "namespace", s.namespace, "groups", s.groups, "apiserver", i.server.String(), "because", err)

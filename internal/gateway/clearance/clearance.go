@@ -12,8 +12,8 @@
 //	watcher.go     asks the apiservers while the store cannot serve
 //	policyfile.go  the copy of the audit policy
 //
-// An apiserver's settings change only when it restarts or reloads a file. A silent apiserver applies no settings to anybody, so a finding
-// stands until the apiserver's next answer, and one that answers is examined again. One apiserver must have passed, and none may be objected to:
+// An apiserver's settings change only when it restarts or reloads a file. A finding ends 30 s after the last test that passed,
+// unless no apiserver serves anybody. One apiserver must have passed, and none may be objected to:
 //
 //	inspector.go   examines one apiserver, and has its storage probed
 //	finding.go     tells an objection from silence
@@ -24,7 +24,7 @@
 //	audit.go       keeps which writes its audit policy is known to leave out
 //	keys.go        keeps which key it is known to encrypt with
 //	bearers.go     asks whose each token is
-//	cutoff.go      ends the findings if apiservers are silent only to this gateway
+//	clock.go       ends the findings, and knows what the apiservers' own Leases show
 //
 // Findings are kept only in memory, so a gateway that starts while no apiserver answers clears nothing. See journal/renewals-without-apiservers.md.
 package clearance
@@ -117,7 +117,7 @@ type Clearance struct {
 	Ops []Op
 
 	inspectors []*inspector
-	cutoff     *cutoff
+	clock      *clock
 	admission  *admission
 	roles      func() *roles // which are followed from the first call on
 	refusal    func(Resource) error
@@ -139,6 +139,7 @@ type verdict struct {
 type grant struct {
 	key    *encryption.Key // that they were tested with
 	reason string          // that the authorizers give. Only a role gives one
+	passed []*inspector
 }
 
 // Terms are how a write that is cleared must be made.
@@ -160,11 +161,11 @@ func Start(ctx context.Context, o Options) (*Clearance, error) {
 			c.Ops = append(c.Ops, op)
 		}
 	}
-	c.cutoff = followCutoff(ctx, o)
+	c.clock = startClock(ctx, o)
 	c.admission = followAdmission(ctx, o)
 	c.roles = sync.OnceValue(func() *roles { return followRoles(ctx, o) })
 	for _, server := range o.APIServers {
-		i := &inspector{options: o, ops: c.Ops, server: server, files: &c.files}
+		i := &inspector{options: o, ops: c.Ops, server: server, clock: c.clock, files: &c.files}
 		c.inspectors = append(c.inspectors, i)
 		go i.run(ctx)
 	}
@@ -197,7 +198,15 @@ func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) (_ Ter
 	if terms.Audit.Level != auditapi.LevelNone {
 		return terms, c.audits
 	}
-	return terms, !slices.ContainsFunc(c.inspectors, func(i *inspector) bool { return i.mayLog(op, node, namespace) })
+	s, shown, blocked := scopeOf(op, node, namespace), false, false
+	for _, i := range c.inspectors {
+		passes, blocks := i.judgeAudit(s)
+		shown, blocked = shown || passes && slices.Contains(v.passed, i), blocked || blocks
+	}
+	if !shown && c.audits { // a renewal cannot wait for a test, so it is logged instead
+		terms.Audit.Level = auditapi.LevelMetadata
+	}
+	return terms, !blocked && (shown || op.Resource() == Leases)
 }
 
 // InForce reports whether the evidence that all writes of a kind need is there.
@@ -237,9 +246,11 @@ func (c *Clearance) undecided(op Op) bool {
 
 // publish sums the evidence up in verdicts, and logs each change.
 func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
+	anyReady := false
 	for _, i := range c.inspectors {
-		c.cutoff.noteContact(i.lastContact())
+		anyReady = i.noteReadiness() || anyReady
 	}
+	c.clock.advance(anyReady)
 	for _, op := range c.Ops {
 		files := c.files.Load()
 		sum, granted := c.sum(op, files)
@@ -264,41 +275,44 @@ func (c *Clearance) sum(op Op, files *rules) (evidence, grant) {
 	if err != nil {
 		return evidence{err: ObjectionError(err.Error())}, grant{}
 	}
-	reason, fault := c.judgeAPIServers(op, files, key.ID())
-	fault = cmp.Or(fault, c.cutoff.fault(op.Resource()), c.cutoff.leaseKeys.fault(op.Resource(), key.ID()))
+	granted, fault := c.judgeAPIServers(op, files, key.ID())
+	granted.key = key
 	switch {
 	case fault != nil:
 		return weakest(files.evidence(), evidence{err: fault}), grant{}
-	case reason != "":
-		return weakest(files.evidence(), c.admission.evidence(), c.roles().evidence(op)), grant{key, reason}
+	case granted.reason != "":
+		return weakest(files.evidence(), c.admission.evidence(), c.roles().evidence(op)), granted
 	default:
-		return weakest(files.evidence(), c.admission.evidence()), grant{key, reason}
+		return weakest(files.evidence(), c.admission.evidence()), granted
 	}
 }
 
 // judgeAPIServers goes by those that have not left. One must have passed, none may be objected to, and each that is ready must have had its audit policy and its key tested.
-func (c *Clearance) judgeAPIServers(op Op, files *rules, key encryption.ID) (reason string, _ error) {
+func (c *Clearance) judgeAPIServers(op Op, files *rules, key encryption.ID) (grant, error) {
 	reports := make([]report, len(c.inspectors))
 	for n, i := range c.inspectors {
 		reports[n] = i.report(op, files, key)
 	}
 	lastHeard := slices.MaxFunc(reports, func(a, b report) int { return a.heardAt.Compare(b.heardAt) }).heardAt
-	passed, faults := false, []error(nil)
+	granted, faults := grant{}, []error(nil)
 	var blocking error
 	for n, i := range c.inspectors {
-		r, ready := reports[n], i.server.Ready()
-		if !ready && lastHeard.Sub(r.heardAt) > leftAfter {
+		r := reports[n]
+		if !i.server.Ready() && lastHeard.Sub(r.heardAt) > leftAfter {
 			continue
 		}
-		if objects(r.fault) || ready && r.untested {
+		if objects(r.fault) || r.blocks {
 			blocking = worst(blocking, r.fault)
 		}
-		passed, reason, faults = passed || r.fault == nil, cmp.Or(reason, r.reason), append(faults, r.fault)
+		if r.fault == nil {
+			granted.passed = append(granted.passed, i)
+		}
+		granted.reason, faults = cmp.Or(granted.reason, r.reason), append(faults, r.fault)
 	}
-	if passed {
-		return reason, blocking
+	if len(granted.passed) > 0 {
+		return granted, blocking
 	}
-	return reason, worst(faults...)
+	return granted, worst(faults...)
 }
 
 // evidence says when something was last known to be in order, and what has gone wrong since.

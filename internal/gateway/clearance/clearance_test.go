@@ -71,9 +71,9 @@ func TestOneAPIServerMustPassAndNoneMayBeObjectedTo(t *testing.T) {
 		"the rules are stale":      {[]examined{{passed, passed, now}}, time.Now().Add(-Freshness), false},
 	} {
 		read := evidence{at: tc.rulesRead}
-		c := &Clearance{cutoff: &cutoff{contactAt: now}, admission: &admission{namespaces: &mirror[labels.Set]{current: read}, quotas: &mirror[[]Resource]{current: read}}}
+		c := &Clearance{admission: &admission{namespaces: &mirror[labels.Set]{current: read}, quotas: &mirror[[]Resource]{current: read}}}
 		for _, e := range tc.apiservers {
-			i := &inspector{server: new(upstream.Server), heardAt: e.heardAt, general: passed}
+			i := &inspector{server: new(upstream.Server), clock: newClock(nil), heardAt: e.heardAt, general: passed}
 			i.findings[CreateEvent] = opFindings{permitted: passed, stored: e.stored, plugins: e.plugins, ordered: passed}
 			i.policy.Store(new(auditPolicy))
 			c.inspectors = append(c.inspectors, i)

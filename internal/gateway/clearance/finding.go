@@ -25,11 +25,13 @@ func withheld(err error) bool {
 // concluded reports whether a check has passed or found an objection.
 func concluded(err error) bool { return err == nil || objects(err) }
 
-// A finding is what checks have shown of one of an apiserver's settings. It does not expire, and silence does not change it.
+// A finding is what checks have shown of one of an apiserver's settings. Silence does not change it, and the clock says when a pass ends.
 type finding struct {
 	passed        bool
 	err           error     // the objection, or else why no check has passed yet
 	withheldSince time.Time // or zero
+	// inherited is when the apiserver was last seen with the settings under which it passed, if it has loaded others since.
+	inherited *moment
 }
 
 // learn takes the result of a check. An apiserver that is ready, and withholds the evidence in check after check, is objected to.
@@ -49,6 +51,9 @@ func (f *finding) learn(err error, ready bool) {
 		f.err = err
 	}
 }
+
+// inherit is for an apiserver that has loaded its settings anew, and was last seen with the old ones at some moment.
+func (f *finding) inherit(last moment) { f.inherited = cmp.Or(f.inherited, &last) }
 
 func (f finding) fault() error {
 	if f.passed {

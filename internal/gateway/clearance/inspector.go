@@ -1,6 +1,7 @@
 package clearance
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,59 +11,98 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/keyspace.git/internal/gateway/encryption"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
-	// An apiserver's settings are checked this often, and as soon as it is ready again. A change must be known within 30 s.
-	checkEvery = 20 * time.Second
+	// An apiserver's settings are checked this often, and as soon as it is ready again. That leaves a check most of findingsLast to pass in.
+	checkEvery = 10 * time.Second
 	// A check that has failed is repeated after this long, and then twice as long each time.
-	retryAfter = 250 * time.Millisecond
+	retryAfter, longestRetryAfter = 250 * time.Millisecond, 4 * time.Second
 	// This is long, since an overloaded apiserver's late answer is better than none.
 	checkTimeout = 20 * time.Second
 )
 
 // An inspector examines one apiserver's settings, which change only when that restarts or reloads a file.
-// It then examines them anew, and each earlier finding stands until an answer replaces it.
+// It then examines them anew, and each earlier finding stands until an answer replaces it, or it ends by the clock.
 type inspector struct {
 	options Options
 	ops     []Op
 	server  APIServer
+	clock   *clock
 	files   *atomic.Pointer[rules]
 	policy  atomic.Pointer[auditPolicy] // nil until its metrics have been read. Only other settings replace it
 
-	mu          sync.Mutex
-	heardAt     time.Time // when it last answered a check
-	concludedAt time.Time // when it last gave a check the evidence that it asked for
-	general     finding   // that it runs a compared or accepted release, and answers all the questions
-	findings    [opCount]opFindings
+	mu         sync.Mutex
+	heardAt    time.Time // when it last answered a check
+	readySince time.Time // or zero
+	general    finding   // that it runs a compared or accepted release, and answers all the questions
+	checkedAt  moment    // when the last check began that general passed
+	findings   [opCount]opFindings
 }
 
 type opFindings struct {
 	permitted, plugins, stored, ordered finding
-	reason                              string  // for the permission. It is "" if that comes from the apiserver's flags, and not from a role in the store
-	key                                 keyTest // for which stored holds
+	reason                              string        // for the permission. It is "" if that comes from the apiserver's flags, and not from a role in the store
+	key                                 encryption.ID // for which stored holds
+	probedAt                            moment        // when the last probe began that concluded
 }
 
 // A report sums up an apiserver's findings for an op.
 type report struct {
-	fault    error
-	untested bool // its audit policy or its key
-	reason   string
-	heardAt  time.Time
+	fault   error
+	blocks  bool // it is ready and not known well enough, so no other's findings count either
+	reason  string
+	heardAt time.Time
 }
 
 func (i *inspector) report(op Op, files *rules, key encryption.ID) report {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	f := &i.findings[op]
-	untested := worst(i.policy.Load().fault(op, files, i.options.goesByItsCopy()), f.key.fault(op.Resource(), key, i.server.Ready()))
+	untested := i.policy.Load().fault(op, files, i.options.goesByItsCopy())
+	if f.key != key {
+		untested = worst(untested, errKeyUntested)
+	}
 	fault := worst(i.general.fault(), f.permitted.fault(), f.plugins.fault(), f.stored.fault(), f.ordered.fault(), untested)
+	blocks := untested != nil && i.server.Ready()
+	if lapse := i.clock.lapse(op.Resource(), i.passedAt(f), key); lapse != nil {
+		if failure := cmp.Or(i.general.err, f.stored.err, f.plugins.err, f.ordered.err); failure != nil {
+			lapse = fmt.Errorf("%w: %w", lapse, failure)
+		}
+		fault = cmp.Or(fault, lapse)
+		// One that is back after a long absence has the usual time for its tests. Renewals go on by another's findings.
+		blocks = blocks || op.Resource() == Events && !i.readySince.IsZero() && time.Since(i.readySince) >= findingsLast
+	}
 	if fault != nil {
 		fault = fmt.Errorf("the apiserver %s: %w", i.server, fault)
 	}
-	return report{fault, untested != nil, f.reason, i.heardAt}
+	return report{fault, blocks, f.reason, i.heardAt}
+}
+
+// passedAt returns when the oldest of the tests began on which an op rests. Those that are made once for each loading of the settings are as new as the last check.
+func (i *inspector) passedAt(f *opFindings) moment {
+	at := earlier(i.checkedAt, f.probedAt)
+	for _, inherited := range []*moment{f.plugins.inherited, f.ordered.inherited} {
+		if inherited != nil {
+			at = earlier(at, *inherited)
+		}
+	}
+	return at
+}
+
+// noteReadiness reports whether the apiserver is ready.
+func (i *inspector) noteReadiness() bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	ready := i.server.Ready()
+	if i.readySince = cmp.Or(i.readySince, time.Now()); !ready {
+		i.readySince = time.Time{}
+	}
+	return ready
 }
 
 func (i *inspector) learn(f *finding, err error) {
@@ -72,35 +112,26 @@ func (i *inspector) learn(f *finding, err error) {
 	if concluded(err) || withheld(err) {
 		i.heardAt = time.Now()
 	}
-	if concluded(err) {
-		i.concludedAt = time.Now()
+	if concluded(err) { // one that only refuses the gateway is no contact
+		i.clock.noteContact()
 	}
-}
-
-// lastContact is now, if the apiserver is ready. One that only refuses the gateway is no contact.
-func (i *inspector) lastContact() time.Time {
-	if i.server.Ready() {
-		return time.Now()
-	}
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	return i.concludedAt
 }
 
 // repeat makes a check again and again, until ctx ends. The check reports whether it has concluded. early may bring the next one forward.
 func (i *inspector) repeat(ctx context.Context, early func() bool, check func(context.Context) bool) {
 	for retry := retryAfter; ctx.Err() == nil; {
 		checking, cancel := context.WithTimeout(ctx, checkTimeout)
-		wasReady, due := i.server.Ready(), time.Now().Add(checkEvery)
+		began := time.Now()
+		wasReady, due := i.server.Ready(), began.Add(checkEvery)
 		if check(checking) {
 			retry = retryAfter
 		} else {
-			due, retry = time.Now().Add(retry), min(2*retry, checkEvery)
+			due, retry = time.Now().Add(retry), min(2*retry, longestRetryAfter)
 		}
 		cancel()
 		for pause.For(ctx, retryAfter) && time.Now().Before(due) && !early() {
 			ready := i.server.Ready()
-			if ready && !wasReady { // it may have restarted
+			if ready && !wasReady || i.clock.startedSince(began) { // it may have restarted
 				retry = retryAfter
 				break
 			}
@@ -115,24 +146,38 @@ func (i *inspector) run(ctx context.Context) {
 	var slowChecks sync.WaitGroup
 	endSlowChecks := func() {}
 	i.repeat(ctx, func() bool { return false }, func(checking context.Context) bool {
+		began := i.clock.now()
 		found, err := i.check(checking, examined)
+		if err == nil && found != examined {
+			endSlowChecks()
+			slowChecks.Wait()
+			examined = found
+			i.takeUp(found)
+			endSlowChecks = i.startSlowChecks(ctx, &slowChecks, found)
+		}
+		if err == nil { // only now, so that no pass under earlier settings looks as new as this check
+			i.mu.Lock()
+			i.checkedAt = began
+			i.mu.Unlock()
+		}
 		i.learn(&i.general, err)
-		if err != nil || found == examined {
-			return concluded(err)
-		}
-		endSlowChecks()
-		slowChecks.Wait()
-		examined = found
-		i.policy.Store(i.policy.Load().successor(found.auditing))
-		for _, op := range i.ops {
-			objection := found.check(op, i.options.NodeAuthorizerFirst)
-			if objects(objection) { // a pass must wait for the probe
-				i.learn(&i.findings[op].plugins, objection)
-			}
-		}
-		endSlowChecks = i.startSlowChecks(ctx, &slowChecks, found)
-		return true
+		return concluded(err)
 	})
+}
+
+// takeUp leaves what has passed under the apiserver's earlier settings to age from when it was last seen with those.
+func (i *inspector) takeUp(found *plugins) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.policy.Store(i.policy.Load().successor(found.auditing, i.checkedAt))
+	for _, op := range i.ops {
+		f := &i.findings[op]
+		f.plugins.inherit(i.checkedAt)
+		f.ordered.inherit(i.checkedAt)
+		if objection := found.check(op, i.options.NodeAuthorizerFirst); objects(objection) { // a pass must wait for the probe
+			f.plugins.learn(objection, true)
+		}
+	}
 }
 
 // startSlowChecks begins those that can hang while a shard is down, or take long at a busy apiserver.
@@ -168,11 +213,16 @@ func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, err
 		}
 	}
 	err = checkAdmissionAPI(ctx, i.server)
-	for _, op := range i.ops { // so that an audit policy which logs them is sure to show in the metrics
-		if err == nil {
-			err = i.feign(ctx, 1, scope{op: op})
-		}
+	if err != nil {
+		return nil, err
 	}
+	err = i.forEachOp(func(op Op) error { // so that an audit policy which logs them is sure to show in the metrics
+		err := i.feign(ctx, 1, scope{op: op})
+		if hasStatus(err, http.StatusTooManyRequests) { // it has passed the audit by then: see DefaultBuildHandlerChain in k8s.io/apiserver
+			return nil
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -184,18 +234,27 @@ func (i *inspector) check(ctx context.Context, examined *plugins) (*plugins, err
 	return &found, found.err
 }
 
-func (i *inspector) checkPermissions(ctx context.Context) error {
+// forEachOp makes its calls at once, so that a slow apiserver can still pass in time.
+func (i *inspector) forEachOp(check func(Op) error) error {
+	var all errgroup.Group
 	for _, op := range i.ops {
+		all.Go(func() error { return check(op) })
+	}
+	return all.Wait()
+}
+
+func (i *inspector) checkPermissions(ctx context.Context) error {
+	return i.forEachOp(func(op Op) error {
 		reason, err := checkPermission(ctx, i.server, op)
 		if !concluded(err) {
 			return err
 		}
 		i.mu.Lock()
+		defer i.mu.Unlock()
 		i.findings[op].reason = reason
 		i.findings[op].permitted.learn(err, true)
-		i.mu.Unlock()
-	}
-	return nil
+		return nil
+	})
 }
 
 // keepProbing serves all ops of an API, given the first. It goes on because an apiserver can reload its encryption.
@@ -214,10 +273,12 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 		return key
 	}
 	var key *encryption.Key
-	var began time.Time
-	keyIsDue := func() bool { return presentKey().ID() != key.ID() || key != nil && time.Since(began) >= probeKeyEvery }
+	var began moment
+	keyIsDue := func() bool {
+		return presentKey().ID() != key.ID() || key != nil && time.Since(began.wall) >= probeKeyEvery
+	}
 	i.repeat(ctx, keyIsDue, func(ctx context.Context) bool {
-		key, began = presentKey(), time.Now()
+		key, began = presentKey(), i.clock.now()
 		stored := i.options.Probe(ctx, i.server, first.API())
 		if stored == nil && !nodesRulesKnown {
 			stored = i.options.ProbeAsNode(ctx, i.server, first.API())
@@ -226,7 +287,8 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 		if presentKey() != key { // the probe may have used either
 			return false
 		}
-		if hasStatus(stored, http.StatusInternalServerError) { // a write gets 500 while its shard is down or full
+		// A write gets 500 while its shard is down or full, and a rule for the probe's namespace may refuse it later. Neither is an objection, nor a pass.
+		if hasStatus(stored, http.StatusInternalServerError) || probed && !concluded(stored) {
 			stored = errors.New(stored.Error())
 		}
 		if concluded(stored) && !pluginsKnown { // a plugin shows only after a request has passed it
@@ -234,12 +296,9 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 			learn(func(f *opFindings) *finding { return &f.plugins }, err)
 			pluginsKnown = concluded(err)
 		}
-		// A rule for the probe's namespace may refuse it later. That says nothing of the settings which it has already shown.
-		if concluded(stored) || !probed {
-			learn(func(f *opFindings) *finding { return &f.stored }, stored)
-		}
+		learn(func(f *opFindings) *finding { return &f.stored }, stored)
 		if concluded(stored) { // only now, so that no verdict joins this key to an earlier pass
-			i.learnKey(first, keyTest{key.ID(), began})
+			i.learnKey(first, key.ID(), began)
 		}
 		probed = probed || concluded(stored)
 		return concluded(stored) && pluginsKnown
@@ -247,12 +306,12 @@ func (i *inspector) keepProbing(ctx context.Context, first Op, compared bool) {
 }
 
 // learnKey serves all ops of an API, given one.
-func (i *inspector) learnKey(one Op, tested keyTest) {
+func (i *inspector) learnKey(one Op, key encryption.ID, probedAt moment) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	for _, op := range i.ops {
 		if op.API() == one.API() {
-			i.findings[op].key = tested
+			i.findings[op].key, i.findings[op].probedAt = key, probedAt
 		}
 	}
 }

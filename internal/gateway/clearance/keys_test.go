@@ -17,7 +17,7 @@ type probedServer struct {
 	APIServer
 	ready bool
 	key   encryption.ID
-	ago   time.Duration
+	ago   time.Duration // by the clock for Events
 }
 
 func (s probedServer) Ready() bool { return s.ready }
@@ -26,7 +26,7 @@ func (probedServer) String() string { return "an apiserver" }
 
 func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
 	current, behind := probedServer{ready: true, key: newKey}, probedServer{ready: true, key: oldKey}
-	busy, silent := probedServer{ready: true, key: newKey, ago: time.Hour}, probedServer{key: newKey, ago: time.Hour}
+	busy, silent := probedServer{ready: true, key: newKey, ago: time.Hour}, probedServer{key: newKey}
 	for name, c := range map[string]struct {
 		key            encryption.ID
 		apiservers     []probedServer
@@ -36,16 +36,18 @@ func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
 		"one has only shown the last":      {newKey, []probedServer{current, behind}, errKeyUntested, errKeyUntested},
 		"and that one is down":             {newKey, []probedServer{current, {key: oldKey}}, nil, nil},
 		"the gateway no longer encrypts":   {noKey, []probedServer{{ready: true}, behind}, errKeyUntested, errKeyUntested},
-		"one is too busy for probes":       {newKey, []probedServer{current, busy}, errKeyLapsed, nil},
-		"the same, with no encryption":     {noKey, []probedServer{{ready: true, ago: time.Hour}}, nil, nil},
+		"one is too busy for probes":       {newKey, []probedServer{current, busy}, errLapsed, nil},
+		"the same, with no encryption":     {noKey, []probedServer{{ready: true, ago: time.Hour}}, errLapsed, nil},
 		"all are silent":                   {newKey, []probedServer{silent}, nil, nil},
 		"and the gateway's key is changed": {oldKey, []probedServer{silent}, errKeyUntested, errKeyUntested},
 	} {
 		for op, want := range map[Op]error{CreateEvent: c.events, UpdateLease: c.leases} {
 			clearance, passed := new(Clearance), finding{passed: true}
 			for _, server := range c.apiservers {
-				i := &inspector{server: server, heardAt: time.Now(), general: passed}
-				i.findings[op] = opFindings{permitted: passed, stored: passed, plugins: passed, ordered: passed, key: keyTest{server.key, time.Now().Add(-server.ago)}}
+				i := &inspector{server: server, clock: newClock(nil), heardAt: time.Now(), readySince: time.Now().Add(-server.ago), general: passed}
+				i.clock.present.served = server.ago
+				i.clock.noteContact()
+				i.findings[op] = opFindings{permitted: passed, stored: passed, plugins: passed, ordered: passed, key: server.key}
 				i.policy.Store(new(auditPolicy))
 				clearance.inspectors = append(clearance.inspectors, i)
 			}
@@ -59,14 +61,16 @@ func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
 
 func TestAnAPIServersOwnLeaseUnderAnotherKeyStopsRenewals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, revision := new(cutoff), int64(0)
+		c, revision := newClock(nil), int64(0)
+		tested := c.now()
+		time.Sleep(time.Second)
 		renew := func(value []byte) {
 			revision++
-			c.learn(map[string]store.Copy{"a": {Value: value, Revision: revision}}, oldKey)
+			c.learn(map[string]store.Copy{"a": {Value: value, Revision: revision}}, oldKey, nil)
 		}
 		want := func(when string, key encryption.ID, want error) {
-			got := c.leaseKeys.fault(Leases, key)
-			if !errors.Is(got, want) || c.leaseKeys.fault(Events, key) != nil {
+			got := c.lapse(Leases, tested, key)
+			if !errors.Is(got, want) || c.lapse(Events, tested, key) != nil {
 				t.Errorf("%s: %v", when, got)
 			}
 		}
@@ -79,6 +83,8 @@ func TestAnAPIServersOwnLeaseUnderAnotherKeyStopsRenewals(t *testing.T) {
 		want("after the apiserver has gone back", oldKey, nil)
 		renew(nil)
 		time.Sleep(otherKeyCounts + time.Second)
+		want("after it has stopped, with no test since", oldKey, errOtherKey)
+		tested = c.now()
 		want("after it has left", oldKey, nil)
 	})
 }

@@ -2,6 +2,7 @@ package clearance
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
 	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/upstream"
@@ -34,6 +37,10 @@ const (
 	gone      condition = "gone"      // connections are refused
 	beginning condition = "beginning" // it has just started, and answers 403
 	cutOff    condition = "cut off"   // it serves others, and the gateway's requests hang. Deep overload looks the same
+	failing   condition = "failing"   // it is ready, and answers 500
+	// In these two it is well, but for writes in the probe's namespace.
+	probeFails   condition = "failing probes"
+	probeRefused condition = "refusing probes"
 )
 
 // A flaw is a setting under which nothing may be written directly.
@@ -47,6 +54,7 @@ const (
 	hiddenMetrics  flaw = "metrics that the gateway may not read"
 	failingReviews flaw = "reviews that fail"
 	renamedMetrics flaw = "renamed metrics"
+	movesAway      flaw = "another store for Events and Leases"
 	// These two can come and go with no restart.
 	asksWebhook flaw = "an authorization webhook"
 	encrypts    flaw = "encryption"
@@ -62,6 +70,8 @@ type modelAPIServer struct {
 	flaw         flaw
 	starts       int
 	metricsReads int
+	levels       map[string]auditapi.Level // of its audit policy, by namespace or "" for any other. It is nil if the gateway has no copy
+	audited      map[auditapi.Level]int
 	renewedAt    time.Time // its own Lease, or zero if it has not since it started
 }
 
@@ -76,7 +86,7 @@ func (a *modelAPIServer) state() (condition, flaw, int) {
 
 func (a *modelAPIServer) Ready() bool {
 	condition, _, _ := a.state()
-	return condition == well || condition == slow || condition == shedding
+	return condition == well || slices.Contains(untestable, condition)
 }
 
 // runs reports whether the apiserver serves anybody.
@@ -93,11 +103,13 @@ func (a *modelAPIServer) keepLease() {
 	a.renewedAt = time.Now()
 	_, flaw, starts := a.state()
 	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"labels": {"kubernetes.io/hostname": %q}},
-		"spec": {"holderIdentity": "%d", "renewTime": %q}}`, a.name, starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
+		"spec": {"holderIdentity": "%[1]s %[2]d", "renewTime": %q}}`, a.name, starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
 	if flaw == encrypts {
-		value = []byte("k8s:enc:aesgcm:v1:a:")
+		value = nil
 	}
-	a.store.setLease(a.name, value)
+	if flaw != movesAway {
+		a.store.setLease(a.name, value)
+	}
 }
 
 // reach returns once the apiserver would serve a request, or with the request's failure.
@@ -111,25 +123,42 @@ func (a *modelAPIServer) reach(ctx context.Context) error {
 			return &upstream.StatusError{Code: http.StatusTooManyRequests}
 		case condition == beginning:
 			return &upstream.StatusError{Code: http.StatusForbidden}
-		case condition == well, condition == slow && time.Now().After(due):
+		case condition == failing:
+			return &upstream.StatusError{Code: http.StatusInternalServerError}
+		case condition == well, condition == probeFails, condition == probeRefused, condition == slow && time.Now().After(due):
 			return nil
 		}
 	}
 	return ctx.Err()
 }
 
-func (a *modelAPIServer) Feign(ctx context.Context, _ user.Info, _, _ string) error {
-	return a.reach(ctx)
+func (a *modelAPIServer) Feign(ctx context.Context, _ user.Info, _, path string) error {
+	err := a.reach(ctx)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil && a.levels != nil {
+		_, rest, _ := strings.Cut(path, "/namespaces/")
+		namespace, _, _ := strings.Cut(rest, "/")
+		a.audited[cmp.Or(a.levels[namespace], a.levels[""])]++
+	}
+	return err
 }
 
 func probeModel(ctx context.Context, server APIServer, _ schema.GroupResource) error {
 	a := server.(*modelAPIServer)
 	err := a.reach(ctx)
-	_, flaw, _ := a.state()
-	if err == nil && flaw == encrypts {
-		return ObjectionError("it stores other bytes")
+	switch condition, flaw, _ := a.state(); {
+	case err != nil:
+		return err
+	case condition == probeFails:
+		return &upstream.StatusError{Code: http.StatusInternalServerError}
+	case condition == probeRefused:
+		return &upstream.StatusError{Code: http.StatusUnprocessableEntity}
+	case flaw == encrypts, flaw == movesAway:
+		return ObjectionError("it stores other bytes, or elsewhere")
+	default:
+		return nil
 	}
-	return err
 }
 
 func (a *modelAPIServer) Ask(ctx context.Context, _, path, _ string, _ []byte, answer any) error {
@@ -195,6 +224,9 @@ func (a *modelAPIServer) metrics() []byte {
 		audited += "\n" + `apiserver_audit_level_total{level="None"} 1`
 	case renamedMetrics:
 		audited = ""
+	}
+	for level, n := range a.audited {
+		audited += fmt.Sprintf("\napiserver_audit_level_total{level=%q} %d", level, n)
 	}
 	return fmt.Appendf(nil, "%s %d\n%s 0\n%s\n%s{name=%q} 1\n%s\n", startSeries, a.starts, disabledSeries, audited,
 		"apiserver_admission_controller_admission_duration_seconds_count", plugin, `apiserver_authorization_decisions_total{type="RBAC"} 1`)

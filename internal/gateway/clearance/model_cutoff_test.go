@@ -179,7 +179,7 @@ func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
 // The manual lists this among what still needs an apiserver.
 func TestNothingIsClearedWhileTheRulesShardAndAllAPIServersAreDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := silenceAll(t, func(*modelStore) {})
+		w := silenceAll(t, func(s *modelStore) { s.leasesApart = true })
 		w.store.setDown(true)
 		time.Sleep(ruleTime)
 		if w.clearance.InForce(CreateEvent) || w.clearance.InForce(UpdateLease) {

@@ -16,7 +16,8 @@ import (
 
 // A modelStore holds the rules, in JSON.
 type modelStore struct {
-	encrypted bool // so that the gateway can read only the revisions
+	leasesApart bool // they are in a shard that is never down
+	encrypted   bool // so that the gateway can read only the revisions
 
 	mu          sync.Mutex
 	down        bool
@@ -120,14 +121,25 @@ func (s *modelStore) Revision(ctx context.Context, _ string) (revision int64, _ 
 func (s *modelStore) HasNamespaces(context.Context) (bool, error) { return true, nil }
 
 func (s *modelStore) APIServerLeases(ctx context.Context) (leases map[string]store.Copy, fault error) {
+	if s.leasesApart {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return maps.Clone(s.leases), s.leasesFault
+	}
 	err := s.read(ctx, func() { leases, fault = maps.Clone(s.leases), s.leasesFault })
 	return leases, cmp.Or(err, fault)
+}
+
+func (s *modelStore) denyLeases() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.leasesFault = store.ErrDenied
 }
 
 func (s *modelStore) setLease(name string, value []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.down {
+	if !s.down || s.leasesApart {
 		s.leases[name] = store.Copy{Value: value, Revision: s.leases[name].Revision + 1}
 	}
 }

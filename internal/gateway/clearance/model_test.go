@@ -16,6 +16,7 @@ import (
 	rbac "k8s.io/api/rbac/v1"
 	"k8s.io/apimachinery/pkg/api/resource"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
 	"k8s.io/apiserver/pkg/authentication/user"
 
 	"example.com/keyspace.git/internal/gateway/store"
@@ -47,6 +48,7 @@ type world struct {
 	store      *modelStore
 	apiservers []*modelAPIServer
 	stranger   *modelAPIServer // which the gateway is not given
+	settings   Settings
 	clearance  *Clearance
 	began      time.Time
 
@@ -61,6 +63,7 @@ type world struct {
 	rulesKnown          bool
 
 	unheard unheardTimes
+	doubts  doubts
 
 	judged map[string]int
 }
@@ -70,13 +73,15 @@ func newWorld(t *testing.T, seed uint64) *world {
 		Rand: rand.New(rand.NewPCG(seed, 0)), t: t, began: time.Now(), store: &modelStore{encrypted: seed%4 == 3, objects: map[modelKey]modelObject{}, leases: map[string]store.Copy{}},
 		obstacles: map[obstacle]bool{}, unwell: map[*modelAPIServer]time.Time{}, answered: map[*modelAPIServer]time.Time{},
 		knownGood: map[*modelAPIServer]bool{}, knownBad: map[*modelAPIServer]bool{}, judged: map[string]int{},
+		settings: Settings{Resources: []Resource{Events, Leases}, AuditPolicy: None, ReservedHosts: []string{reservedHost}},
+		doubts:   doubts{flawed: map[*modelAPIServer]time.Duration{}},
 	}
 	w.store.set(modelKey{"namespaces", core.NamespaceNodeLease}, &core.Namespace{TypeMeta: kind("v1", "Namespace"), ObjectMeta: metav1.ObjectMeta{Name: core.NamespaceNodeLease}}, true)
 	for _, o := range []obstacle{webhook, quota, leaving, unbound, powerless} {
 		w.place(o, false)
 	}
 	for i := range 2 {
-		a := &modelAPIServer{name: fmt.Sprint("apiserver ", i), store: w.store, byRole: seed%2 == 1, condition: well}
+		a := &modelAPIServer{name: fmt.Sprint("apiserver ", i), store: w.store, byRole: seed%2 == 1, condition: well, audited: map[auditapi.Level]int{}}
 		w.apiservers, w.unwell[a] = append(w.apiservers, a), w.began
 		a.keepLease()
 	}
@@ -86,8 +91,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 
 func (w *world) startGateway() {
 	o := Options{
-		Settings: Settings{Resources: []Resource{Events, Leases}, AuditPolicy: None, ReservedHosts: []string{reservedHost}},
-		Store:    w.store, Probe: probeModel, Refusal: func(Resource) error { return nil }, Log: slog.New(slog.DiscardHandler),
+		Settings: w.settings, Store: w.store, Probe: probeModel, Refusal: func(Resource) error { return nil }, Log: slog.New(slog.DiscardHandler),
 	}
 	for _, a := range w.apiservers {
 		o.APIServers = append(o.APIServers, a)
@@ -97,6 +101,13 @@ func (w *world) startGateway() {
 	if err != nil {
 		w.t.Fatal(err)
 	}
+}
+
+func startWorld(t *testing.T, seed uint64) *world {
+	w := newWorld(t, seed)
+	w.startGateway()
+	w.allowed = [opCount]time.Time{CreateEvent: time.Now(), UpdateLease: time.Now()}
+	return w
 }
 
 func kind(version, name string) metav1.TypeMeta {
@@ -153,6 +164,9 @@ func (w *world) become(a *modelAPIServer, c condition) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.condition = c
+	if c != frozen && c != gone {
+		w.doubts.calm, w.doubts.any = 0, true
+	}
 }
 
 func (w *world) setFlaw(a *modelAPIServer, f flaw, restarts int) {
@@ -161,10 +175,11 @@ func (w *world) setFlaw(a *modelAPIServer, f flaw, restarts int) {
 	defer a.mu.Unlock()
 	if f != a.flaw {
 		w.knownGood[a], w.knownBad[a], w.unwell[a] = false, false, time.Now()
+		w.doubts.flawed[a] = 0
 	}
 	a.flaw, a.starts = f, a.starts+restarts
 	if restarts > 0 {
-		a.renewedAt = time.Time{}
+		a.renewedAt, w.doubts.restarted, w.doubts.calm = time.Time{}, true, 0
 	}
 }
 
@@ -187,6 +202,7 @@ func (w *world) pass(d time.Duration) {
 		synctest.Wait()
 		w.observe()
 		w.observeUnheard()
+		w.observeDoubts()
 		w.judge(CreateEvent, "shop", "")
 		w.judge(UpdateLease, core.NamespaceNodeLease, "a")
 	}
@@ -246,7 +262,9 @@ func (w *world) judge(op Op, namespace, name string) {
 		must(false, "a setting forbids it")
 	case w.unheard.mustStop(op):
 		must(false, "an apiserver that it cannot examine has run for too long")
-	case w.unheard.mayStop(op):
+	case w.mustStopInDoubt(op):
+		must(false, "a setting that it cannot test forbids it")
+	case w.unheard.mayStop(op), w.mayStopInDoubt(op):
 	case !allGood || !w.rulesKnown || now.Sub(w.forbidden[op]) < time.Second || now.Sub(w.storeDown) < 3*time.Second:
 	case slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool { return w.unwell[a] != now }):
 		must(true, "all is in order")
@@ -261,7 +279,7 @@ func (w *world) judge(op Op, namespace, name string) {
 func (w *world) step() {
 	a := oneOf(w, w.apiservers...)
 	_, had, _ := a.state()
-	switch w.IntN(9) {
+	switch w.IntN(10) {
 	case 0, 1:
 		o := oneOf(w, webhook, quota, leaving, unbound, powerless)
 		w.note(o)
@@ -269,7 +287,7 @@ func (w *world) step() {
 		w.pass(w.upTo(20 * time.Second))
 		w.place(o, false)
 	case 2:
-		w.become(a, oneOf(w, well, slow, shedding, frozen))
+		w.become(a, oneOf(w, well, slow, shedding, frozen, probeFails, probeRefused))
 	case 3:
 		c := oneOf(w, slow, shedding, frozen, gone)
 		for _, a := range w.apiservers {
@@ -298,6 +316,8 @@ func (w *world) step() {
 		w.place(o, false)
 	case 8:
 		w.recover()
+	case 9:
+		w.changeUntested(w.apiservers[w.IntN(2):], oneOf(w, untestable...), oneOf(w, flawless, audits, strangePlugin, movesAway, asksWebhook, encrypts))
 	}
 	w.pass(w.upTo(10 * time.Second))
 }
@@ -334,10 +354,8 @@ func TestClearanceFollowsItsModel(t *testing.T) {
 	for seed := range *modelSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				w := newWorld(t, seed)
+				w := startWorld(t, seed)
 				w.judged = judged
-				w.startGateway()
-				w.allowed = [opCount]time.Time{CreateEvent: time.Now(), UpdateLease: time.Now()}
 				w.recover()
 				for range 20 {
 					w.step()
@@ -347,7 +365,7 @@ func TestClearanceFollowsItsModel(t *testing.T) {
 		})
 	}
 	t.Log(judged)
-	if len(judged) != 6 {
+	if len(judged) != 7 {
 		t.Errorf("some kind of moment was never judged")
 	}
 }

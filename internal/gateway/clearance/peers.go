@@ -36,6 +36,6 @@ type Store interface {
 	// HasNamespaces reports whether any cluster keeps its namespaces here. One replica can answer that.
 	HasNamespaces(context.Context) (bool, error)
 	// APIServerLeases reads the Leases that apiservers keep for themselves, by their names.
-	// If the gateway encrypts Leases, those under another key, or under none, have no Value.
+	// Those that are not under the gateway's key for Leases, or under none if it has none, have no Value.
 	APIServerLeases(context.Context) (map[string]store.Copy, error)
 }

@@ -75,20 +75,20 @@ func (i *inspector) keepCounting(ctx context.Context, found *plugins) {
 			due = time.Now().Add(wait)
 		}
 		for _, op := range i.ops {
-			if !i.server.Ready() {
-				break
+			if held[op] || tried[op] && !again || i.restsOnOrder(op, found) && !i.server.Ready() {
+				continue
 			}
-			if !held[op] && (!tried[op] || again) {
-				err := i.checkOrder(ctx, op, found)
-				tried[op], held[op] = true, err == nil
-				for _, other := range i.ops { // a wrong order counts against every op that has not passed its own test
-					if other == op || objects(err) && other.OfKubelets() && !held[other] {
-						i.learnOrder(other, err)
-					}
+			err := i.checkOrder(ctx, op, found)
+			tried[op], held[op] = true, err == nil
+			for _, other := range i.ops { // a wrong order counts against every op that has not passed its own test
+				if other == op || objects(err) && other.OfKubelets() && !held[other] {
+					i.learnOrder(other, err)
 				}
 			}
+		}
+		for _, op := range i.ops {
 			files := i.files.Load()
-			if found.auditing && i.options.goesByItsCopy() && files.audit != nil && !files.auditsAsARule(op) {
+			if i.server.Ready() && found.auditing && i.options.goesByItsCopy() && files.audit != nil && !files.auditsAsARule(op) {
 				i.testPolicy(ctx, scope{op: op})
 			}
 		}
@@ -105,9 +105,13 @@ func (i *inspector) learnOrder(op Op, err error) {
 	ordered.passed = ordered.passed && !errors.Is(err, errTooBusy)
 }
 
+func (i *inspector) restsOnOrder(op Op, p *plugins) bool {
+	return i.options.NodeAuthorizerFirst && op.OfKubelets() && slices.Contains(p.authorizers, "Webhook")
+}
+
 func (i *inspector) checkOrder(ctx context.Context, op Op, p *plugins) error {
-	if !i.options.NodeAuthorizerFirst || !op.OfKubelets() || !slices.Contains(p.authorizers, "Webhook") {
-		return nil // nothing rests on the order
+	if !i.restsOnOrder(op, p) {
+		return nil
 	}
 	return i.count(ctx, scope{op: op}, errMayAsk, func(before, after tally, n float64) (holds, fails bool) {
 		return after.asked-before.asked < n, after.asked == 0

@@ -51,7 +51,7 @@ func (s storedRules) APIServerLeases(ctx context.Context) (map[string]store.Copy
 	all, err := s.unified.Changes(ctx, prefix, 0)
 	key, _ := s.keys.Key(clearance.Leases.WithGroup()) // or nil
 	for name, stored := range all.Written {
-		if key != nil && !key.Matches(stored.Value) {
+		if !key.Matches(stored.Value) {
 			all.Written[name] = store.Copy{Revision: stored.Revision}
 		}
 	}

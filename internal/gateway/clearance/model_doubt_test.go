@@ -1,0 +1,164 @@
+package clearance
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	core "k8s.io/api/core/v1"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// untestable are the conditions of an apiserver that is ready, and may pass no test.
+var untestable = []condition{slow, shedding, failing, probeFails, probeRefused}
+
+// doubts say what has truly happened since the gateway last had the time to test every apiserver that runs.
+type doubts struct {
+	calm      time.Duration // for which each has been well or silent, and one well
+	any       bool          // one has served without being well, or has come back, or the store was down
+	restarted bool
+	// flawed is for how long each has been ready with its present flaw, and the store up.
+	flawed map[*modelAPIServer]time.Duration
+}
+
+func (w *world) observeDoubts() {
+	d, anyWell := &w.doubts, false
+	for _, a := range w.apiservers {
+		condition, flaw, _ := a.state()
+		anyWell = anyWell || condition == well
+		if condition != well && a.runs() || w.store.down {
+			d.calm, d.any = 0, true
+		}
+		if d.flawed[a] += tick; flaw == flawless || !a.Ready() || w.store.down {
+			d.flawed[a] = 0
+		}
+	}
+	if d.calm += tick; !anyWell {
+		d.calm = 0
+	}
+	if d.calm > 15*time.Second {
+		d.any, d.restarted = false, false
+	}
+}
+
+// mustStopInDoubt lets renewals go on beside an apiserver that has no flaw, since the gateway does as that one would.
+func (w *world) mustStopInDoubt(op Op) bool {
+	return slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool {
+		_, flaw, _ := a.state()
+		switch {
+		case w.doubts.flawed[a] <= settingTime:
+			return false
+		case op.Resource() == Events, flaw == encrypts:
+			return true
+		default: // see TestAnAuthorizerThatIsLoadedInAnOverloadStopsRenewals
+			return flaw != asksWebhook && !slices.ContainsFunc(w.apiservers, func(o *modelAPIServer) bool { return o.runs() && w.doubts.flawed[o] <= settingTime })
+		}
+	})
+}
+
+func (w *world) mayStopInDoubt(op Op) bool {
+	if op.Resource() == Events {
+		return w.doubts.any
+	}
+	return w.doubts.restarted || slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool {
+		condition, _, _ := a.state()
+		return condition == failing
+	})
+}
+
+// changeUntested has apiservers take up a flaw, or restart with none, while they pass no test.
+func (w *world) changeUntested(changed []*modelAPIServer, c condition, f flaw) {
+	w.recover()
+	w.pass(w.upTo(checkEvery))
+	for _, a := range changed {
+		w.become(a, c)
+	}
+	w.pass(oneOf(w, 0, w.upTo(time.Minute)))
+	for _, a := range changed {
+		if f == asksWebhook || f == encrypts {
+			w.setFlaw(a, f, w.IntN(2))
+		} else {
+			w.setFlaw(a, f, 1)
+		}
+	}
+	w.pass(settingTime + w.upTo(time.Minute))
+	for _, a := range changed {
+		w.setFlaw(a, flawless, 1)
+	}
+	w.recover()
+}
+
+func TestFindingsEndThoughNoTestConcludes(t *testing.T) {
+	for _, c := range untestable {
+		for _, f := range []flaw{movesAway, encrypts, audits} {
+			t.Run(fmt.Sprint(c, ", ", f), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					w := startWorld(t, 0)
+					w.changeUntested(w.apiservers, c, f)
+				})
+			})
+		}
+	}
+}
+
+// overload returns a world whose apiservers are ready, and have just begun to answer the gateway with 429.
+func overload(t *testing.T) *world {
+	w := startWorld(t, 0)
+	w.recover()
+	for _, a := range w.apiservers {
+		w.become(a, shedding)
+	}
+	return w
+}
+
+func TestOverloadAloneStopsNoRenewal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := overload(t)
+		w.pass(renewalTime + time.Minute)
+		w.restart(w.apiservers[0], flawless)
+		w.become(w.apiservers[0], shedding)
+		w.store.setDown(true)
+		time.Sleep(time.Minute)
+		w.store.setDown(false)
+		time.Sleep(2 * time.Second)
+		for range 60 {
+			if !w.clearance.InForce(UpdateLease) {
+				t.Fatal("renewals have stopped, though one apiserver has not restarted")
+			}
+			w.pass(time.Second)
+		}
+	})
+}
+
+func TestRenewalsEndIfNeitherATestNorTheStoreShowsTheKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := overload(t)
+		w.store.denyLeases()
+		for end := time.Now().Add(settingTime); time.Now().Before(end); time.Sleep(tick) {
+			w.observeUnheard()
+		}
+		if w.clearance.InForce(UpdateLease) {
+			t.Error("renewals go on")
+		}
+	})
+}
+
+func TestAnAuthorizerThatIsLoadedInAnOverloadStopsRenewals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := overload(t)
+		for _, a := range w.apiservers {
+			w.setFlaw(a, asksWebhook, 0)
+		}
+		w.pass(settingTime + time.Second) // which fails if an Event is cleared
+		var broken error
+		if _, cleared := w.clearance.Clears(UpdateLease, NodeNamed("a"), core.NamespaceNodeLease, "a"); cleared {
+			broken = errors.New("a renewal is cleared")
+		}
+		knownbug.Shows(t, "renewals pass an authorizer that is reloaded while no test is answered", broken)
+	})
+}

@@ -1,0 +1,47 @@
+# When findings end
+
+## The problem
+
+[Renewals without apiservers](renewals-without-apiservers.md) let a finding stand until an answer replaced it. Three later guards each ended some: one for a cut-off gateway, one for an encrypted Event's key,
+and one for an apiserver's Lease under another key. An independent tester went between them [in four ways](bugs/findings-outlast-failing-tests.md). Each was a test that neither passed nor objected.
+
+## The rule
+
+A finding ends 30 s after the last test that passed, unless no apiserver serves anybody. `clearance/clock.go` decides that, and replaces the guard for a cut and the one for an Event's key.
+
+Each pass is dated from when its test began. A test that is made once for each start of an apiserver is as new as the last check that found the same process. After a restart it keeps that date, through any later restarts.
+
+| For | The clock runs | A pass is renewed by |
+|---|---|---|
+| Events | While an apiserver is ready, has renewed its own Lease in the last 12 s, or the store cannot show those Leases | Tests alone |
+| Renewals | While an apiserver is ready and the Leases' shard answers | Tests, and each renewal of its own Lease by a process that was there for the last pass |
+
+Renewals keep their limit of 10 minutes beside apiservers that run and are not ready.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count a failed probe as an objection | A write gets 500 while its shard is down or full. An objection also outlasts silence, so one failure before an outage would stop renewals for all of it |
+| The wall clock, while any apiserver is ready | After every outage, all findings would have ended at the moment when the first apiserver came back |
+| The same 30 s for renewals, by tests alone | An overload would mark every node |
+| End renewals at any new holder of an apiserver's Lease | Nothing says which holder is at which address. One apiserver that is killed for its memory would stop renewals beside two that have not changed |
+| Limit renewals to 10 minutes beside ready apiservers that answer no test | That would close the last gap below, and let a long overload mark every node |
+| **Two clocks, and the apiservers' Leases as witnesses for renewals** | Chosen |
+
+Checks went from every 20 s to every 10 s. With 20, a check had 7 s to pass, and an apiserver that froze just before one would have run the Events' clock out with its last 12 s.
+The questions for the six kinds of write are now asked at once. A feigned write that gets 429 counts for showing an audit policy, since the audit comes before priority and fairness.
+
+An audit test never stops a renewal by being late. The gateway either has a log, and then logs that renewal, or the operator has said that renewals need no audit.
+
+## What it costs
+
+- Twice as many checks and probes. Not timed.
+- One ready apiserver that passes no test for 30 s has all Events forwarded. So has an outage of the Events' shard of that length, until the next probe, at most 4 s after it fails.
+- Renewals are forwarded if every apiserver has restarted, and in 30 s of readiness none passes its tests. They are also forwarded in an overload if the gateway is denied the apiservers' Leases.
+- An apiserver with an audit policy that returns after 30 s has each namespace's Events forwarded until that is tested again.
+
+## What is left
+
+An apiserver can reload its authorizers with no restart, and nothing in the store shows that. If it then answers no test, renewals pass the new authorizer until it does. Events stop.
+`TestAnAuthorizerThatIsLoadedInAnOverloadStopsRenewals` marks it. To the gateway this is the same as overload alone, so one of the two promises must give.
