@@ -214,7 +214,9 @@ func (r *request) forwarded(status int, from *upstream.Server, sent time.Time) {
 	}
 	r.metrics.served(r.Kind, result, time.Since(r.began))
 	r.tally().Passed(took)
-	r.callers.Answered(r.caller, status, r.renews())
+	if !from.MayMistakeToken(status) {
+		r.callers.Answered(r.caller, status, r.renews())
+	}
 	r.turn.Leave(served)
 	r.podTurns.Answered(time.Now(), r.podSeat, served)
 	r.pass.End(fromTheStore(status) && !query.Has("dryRun"))

@@ -21,61 +21,59 @@ const (
 	// A question is needed for each token, so its answer counts for longer than other evidence. A node that
 	// only renews, every 10 s, is asked about again before that ends. An apiserver's own cache adds 10 s to a token's life.
 	bearerFreshness, bearerReviewedAfter = 20 * time.Second, 8 * time.Second
-	// A question that no apiserver answers also keeps a token good. Nothing in the store shows a token's end, so that has a limit.
+	reviewTimeout                        = 10 * time.Second
+	// A token can outlast questions that get no answer. Nothing in the store shows its end, so that has a limit.
 	longestUnanswered = 10 * time.Minute
 	mostReviews       = 256 // at once
 )
 
-// Bearers knows which tokens an apiserver has lately taken for nodes'. It keeps only their hashes, and is safe for concurrent use.
+// Bearers knows which tokens an apiserver has lately taken for nodes'. It keeps a token only while a question about it is open, and otherwise its hash.
+// It is safe for concurrent use.
+//
+// For Events a token counts for bearerFreshness after an answer, unless no apiserver answers at all. For its node's own Lease it also
+// counts while its question waits or fails, since overload alone must stop no renewal.
 type Bearers struct {
-	whoIs   func(identity.Caller) (authentication.UserInfo, error)
-	reviews chan struct{} // under way
+	whoIs    func(identity.Caller) (authentication.UserInfo, error)
+	anyReady func() bool
+	places   chan struct{} // of the reviews under way. Others wait in turn, so each token has its own
 
-	mu    sync.Mutex
-	known map[[sha256.Size]byte]bearer
+	mu         sync.Mutex
+	known      map[[sha256.Size]byte]*bearer
+	answeredAt time.Time // for any token
 }
 
 type bearer struct {
-	node      *identity.User // nil for any other. It counts until its Until
-	askedAt   time.Time
-	limit     time.Time // past which no silence keeps it good
-	reviewing bool
+	node        user.Info // nil for any other
+	eventsUntil time.Time
+	leaseUntil  time.Time
+	limit       time.Time // past which nothing but a new answer keeps it good
+	askedAt     time.Time
+	reviewing   bool
 }
 
-// unanswered keeps a token good after a question that was asked while it still counted.
-func (b bearer) unanswered(askedAt time.Time) bearer {
-	next := bearer{askedAt: askedAt, limit: b.limit}
-	if b.node != nil && askedAt.Before(b.node.Until) {
-		until := askedAt.Add(bearerFreshness)
-		if until.After(b.limit) {
-			until = b.limit
-		}
-		next.node = &identity.User{Info: b.node.Info, Node: true, Until: until}
-	}
-	return next
+// from returns until when a token counts that is good at some time.
+func (b *bearer) from(t time.Time) time.Time {
+	return slices.MinFunc([]time.Time{t.Add(bearerFreshness), b.limit}, time.Time.Compare)
 }
 
 // FollowBearers returns Bearers that work until ctx ends.
 func FollowBearers(ctx context.Context, apiservers *upstream.Set) *Bearers {
-	return newBearers(ctx, func(caller identity.Caller) (authentication.UserInfo, error) {
-		ctx, cancel := context.WithTimeout(ctx, Freshness)
+	return newBearers(ctx, apiservers.Ready, func(caller identity.Caller) (authentication.UserInfo, error) {
+		ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
 		defer cancel()
 		var review authentication.SelfSubjectReview
 		err := apiservers.Review(ctx, caller, upstream.WhoAmI, &review)
-		if err != nil && !apiservers.Ready() { // one that is starting may not know good tokens yet
-			err = errNoneReady
-		}
 		return review.Status.UserInfo, err
 	})
 }
 
-func newBearers(ctx context.Context, whoIs func(identity.Caller) (authentication.UserInfo, error)) *Bearers {
-	b := &Bearers{whoIs: whoIs, reviews: make(chan struct{}, mostReviews), known: map[[sha256.Size]byte]bearer{}}
+func newBearers(ctx context.Context, anyReady func() bool, whoIs func(identity.Caller) (authentication.UserInfo, error)) *Bearers {
+	b := &Bearers{whoIs: whoIs, anyReady: anyReady, places: make(chan struct{}, mostReviews), known: map[[sha256.Size]byte]*bearer{}}
 	go func() {
 		for pause.For(ctx, bearerFreshness) {
 			b.mu.Lock()
-			maps.DeleteFunc(b.known, func(_ [sha256.Size]byte, old bearer) bool {
-				return !old.reviewing && time.Since(old.askedAt) > bearerFreshness
+			maps.DeleteFunc(b.known, func(_ [sha256.Size]byte, old *bearer) bool {
+				return !old.reviewing && time.Since(old.askedAt) > bearerFreshness && time.Now().After(old.leaseUntil)
 			})
 			b.mu.Unlock()
 		}
@@ -83,8 +81,9 @@ func newBearers(ctx context.Context, whoIs func(identity.Caller) (authentication
 	return b
 }
 
-// Node returns the node that has called, by its certificate or its token, or nil. It never waits, and asks about a token for its later calls.
-func (b *Bearers) Node(caller identity.Caller) *identity.User {
+// Node returns the node that has called, by its certificate or its token, or nil if it may write no such resource.
+// It never waits, and asks about a token for its later calls.
+func (b *Bearers) Node(caller identity.Caller, resource Resource) *identity.User {
 	if caller.User != nil && caller.User.Node {
 		return caller.User
 	}
@@ -94,45 +93,52 @@ func (b *Bearers) Node(caller identity.Caller) *identity.User {
 	hash := sha256.Sum256([]byte(caller.Authorization))
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	known := b.known[hash]
-	now := time.Now()
-	if now.Sub(known.askedAt) > bearerReviewedAfter && !known.reviewing {
-		select {
-		case b.reviews <- struct{}{}:
-			known.reviewing = true
-			b.known[hash] = known
-			go b.review(hash, caller, known)
-		default: // the apiservers are not answering the questions that they have
-			if known.node != nil {
-				known = known.unanswered(now)
-				b.known[hash] = known
-			}
-		}
+	known, now := b.known[hash], time.Now()
+	if known == nil {
+		known = new(bearer)
+		b.known[hash] = known
 	}
-	if known.node == nil || !now.Before(known.node.Until) {
+	if now.Sub(known.askedAt) > bearerReviewedAfter && !known.reviewing {
+		known.reviewing = true
+		go b.review(caller, known)
+	}
+	if now.Before(known.leaseUntil) {
+		known.leaseUntil = known.from(now)
+	}
+	if now.Before(known.eventsUntil) && now.Sub(b.answeredAt) > Freshness && !b.anyReady() {
+		known.eventsUntil = known.from(now)
+	}
+	until := known.eventsUntil
+	if resource == Leases {
+		until = known.leaseUntil
+	}
+	if !now.Before(until) {
 		return nil
 	}
-	return known.node
+	return &identity.User{Info: known.node, Node: true, Until: until}
 }
 
-func (b *Bearers) review(hash [sha256.Size]byte, caller identity.Caller, last bearer) {
+func (b *Bearers) review(caller identity.Caller, known *bearer) {
+	b.places <- struct{}{}
 	found := bearer{askedAt: time.Now()}
 	who, err := b.whoIs(caller)
-	switch {
-	case err != nil && !hasStatus(err, http.StatusUnauthorized): // nothing else is about the token. An apiserver that is starting gives 403
-		found = last.unanswered(found.askedAt)
-	case err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated):
-		found.node = &identity.User{Info: &user.DefaultInfo{Name: who.Username, UID: who.UID, Groups: who.Groups, Extra: extraOf(who)}, Node: true, Until: found.askedAt.Add(bearerFreshness)}
+	<-b.places
+	if err == nil && slices.Contains(who.Groups, user.NodesGroup) && slices.Contains(who.Groups, user.AllAuthenticated) {
+		found.node = &user.DefaultInfo{Name: who.Username, UID: who.UID, Groups: who.Groups, Extra: extraOf(who)}
 		found.limit = found.askedAt.Add(longestUnanswered)
 		expiry := identity.ClaimsOf(caller.Authorization).Expiry
 		if !expiry.IsZero() && expiry.Before(found.limit) {
 			found.limit = expiry
 		}
+		found.eventsUntil, found.leaseUntil = found.from(found.askedAt), found.from(time.Now())
 	}
-	<-b.reviews
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.known[hash] = found
+	if err != nil && !hasStatus(err, http.StatusUnauthorized) { // nothing else is about the token
+		known.askedAt, known.reviewing = found.askedAt, false
+		return
+	}
+	*known, b.answeredAt = found, time.Now()
 }
 
 func extraOf(who authentication.UserInfo) map[string][]string {

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/wire/pause"
 )
+
+func ready() bool { return true }
 
 func TestATokenCountsOnlyWhileAnAPIServerVouchesForIt(t *testing.T) {
 	node := authentication.UserInfo{Username: "system:node:a", Groups: []string{"system:nodes", "system:authenticated"}}
@@ -32,27 +35,27 @@ func TestATokenCountsOnlyWhileAnAPIServerVouchesForIt(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			change := time.Now().Add(time.Minute + time.Second)
-			b := newBearers(t.Context(), func(identity.Caller) (authentication.UserInfo, error) {
+			b := newBearers(t.Context(), ready, func(identity.Caller) (authentication.UserInfo, error) {
 				if time.Now().After(change) {
 					return later(t)
 				}
 				return node, nil
 			})
 			caller := identity.Caller{Authorization: "Bearer a", Known: true}
-			if b.Node(caller) != nil {
+			if b.Node(caller, Events) != nil {
 				t.Fatal("a token counted before any answer")
 			}
 			for range 6 {
-				if time.Sleep(10 * time.Second); b.Node(caller) == nil || b.Node(identity.Caller{Authorization: caller.Authorization}) != nil {
+				if time.Sleep(10 * time.Second); b.Node(caller, Events) == nil || b.Node(identity.Caller{Authorization: caller.Authorization}, Events) != nil {
 					t.Fatal("a node that renews was forgotten, or a token counted after a 401")
 				}
 			}
 			const promised, cachedByAPIServers = 30 * time.Second, 10 * time.Second
 			for time.Since(change) < promised-cachedByAPIServers {
 				time.Sleep(time.Second)
-				b.Node(caller)
+				b.Node(caller, Events)
 			}
-			if b.Node(caller) != nil {
+			if b.Node(caller, Events) != nil {
 				t.Errorf("%s: the token still counts", name)
 			}
 		})
@@ -69,7 +72,7 @@ func TestATokenOutlastsSilenceUntilItsLimit(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			b := newBearers(t.Context(), func(identity.Caller) (authentication.UserInfo, error) {
+			b := newBearers(t.Context(), func() bool { return time.Since(began) < silentAfter }, func(identity.Caller) (authentication.UserInfo, error) {
 				switch age := time.Since(began); {
 				case age < silentAfter:
 					return node, nil
@@ -90,7 +93,7 @@ func TestATokenOutlastsSilenceUntilItsLimit(t *testing.T) {
 				age := time.Since(began)
 				for i := range tokens {
 					caller := identity.Caller{Authorization: fmt.Sprint("Bearer ", i, ".", base64.RawURLEncoding.EncodeToString([]byte(claims)), ".x"), Known: true}
-					if counts := b.Node(caller) != nil; counts != (age > 0 && age < c.ends) {
+					if counts := b.Node(caller, Events) != nil; counts != (age > 0 && age < c.ends) && age != c.refusedAfter { // when a question that waited may just have been answered
 						t.Fatalf("%s: after %v, token %d counts: %t", name, age, i, counts)
 					}
 					synctest.Wait()
@@ -98,4 +101,54 @@ func TestATokenOutlastsSilenceUntilItsLimit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The questions of one round take a minute, so most tokens wait for a place.
+func TestRevokedTokensEndBehindASlowAuthenticator(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tokens, reviewTime, round = 20 * mostReviews, 3 * time.Second, time.Minute
+		revokedAt := time.Now().Add(2 * round)
+		b := newBearers(t.Context(), ready, func(caller identity.Caller) (authentication.UserInfo, error) {
+			revoked := time.Now().After(revokedAt) && strings.HasSuffix(caller.Authorization, "0")
+			pause.For(t.Context(), reviewTime)
+			if revoked {
+				return authentication.UserInfo{}, &upstream.StatusError{Code: http.StatusUnauthorized}
+			}
+			return authentication.UserInfo{Username: "system:node:a", Groups: []string{"system:nodes", "system:authenticated"}}, nil
+		})
+		for ; time.Since(revokedAt) < 2*round; time.Sleep(10 * time.Second) {
+			for i := range tokens {
+				caller, age := identity.Caller{Authorization: fmt.Sprint("Bearer ", i), Known: true}, time.Since(revokedAt)
+				renews, writesEvents := b.Node(caller, Leases) != nil, b.Node(caller, Events) != nil
+				switch revoked := i%10 == 0; {
+				case revoked && (writesEvents && age > bearerFreshness || renews && age > round+settingTime):
+					t.Fatalf("token %d counts %v after its end", i, age)
+				case !revoked && !renews && age > 0:
+					t.Fatalf("token %d cannot renew", i)
+				}
+			}
+		}
+	})
+}
+
+func TestATokenEndsWhenItSaysAndOtherwiseRenewsThroughRefusedReviews(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		b := newBearers(t.Context(), ready, func(identity.Caller) (authentication.UserInfo, error) {
+			if time.Since(began) > 0 {
+				return authentication.UserInfo{}, &upstream.StatusError{Code: http.StatusTooManyRequests}
+			}
+			return authentication.UserInfo{Username: "system:node:a", Groups: []string{"system:nodes", "system:authenticated"}}, nil
+		})
+		const life = 5 * time.Second
+		claims := base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"exp": %d}`, began.Add(life).Unix()))
+		brief, opaque := identity.Caller{Authorization: "Bearer a." + claims + ".x", Known: true}, identity.Caller{Authorization: "Bearer b", Known: true}
+		for age := time.Duration(0); age < time.Minute; age = time.Since(began) {
+			got := [...]bool{b.Node(brief, Leases) != nil, b.Node(brief, Events) != nil, b.Node(opaque, Leases) != nil, b.Node(opaque, Events) != nil}
+			if want := [...]bool{age < life, age < life, true, age < bearerFreshness}; age > 0 && got != want {
+				t.Fatalf("after %v they count: %v, and should: %v", age, got, want)
+			}
+			time.Sleep(time.Second)
+		}
+	})
 }

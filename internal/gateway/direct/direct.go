@@ -153,15 +153,13 @@ func (d *Writer) Takes(caller identity.Caller, method string, origin auditlog.Or
 	if d == nil {
 		return r, false
 	}
-	if caller.Node { // at any call, so that its token is known before a flood begins
-		r.node = d.bearers.Node(caller)
-	}
 	if r.target, ok = targetOf(method, origin.Path); !ok || !r.readHeaders(fields) || !r.readQuery(origin.Query) || !d.Clearance.InForce(r.op) {
+		if caller.Node { // at any call, so that its token is known before a flood begins
+			d.bearers.Node(caller, clearance.Leases)
+		}
 		return r, false
 	}
-	if !caller.Node {
-		r.node = d.bearers.Node(caller)
-	}
+	r.node = d.bearers.Node(caller, r.op.Resource())
 	if d.audit != nil {
 		r.origin = origin
 		r.origin.UserAgent, r.origin.ForwardedFor, r.origin.RealIP = h2.Value(fields, "user-agent"), h2.Value(fields, "x-forwarded-for"), h2.Value(fields, "x-real-ip")

@@ -113,12 +113,20 @@ func (s *Set) Review(ctx context.Context, caller identity.Caller, path string, r
 	}
 	r := s.servers[0].request(ctx, http.MethodPost, path, string(question)) // Send chooses the host
 	r.Header.Set("Authorization", caller.Authorization)
-	response, _, err := s.Send(r, apicall.Other, caller, nil)
+	response, from, err := s.Send(r, apicall.Other, caller, nil)
 	if err != nil {
 		return err
 	}
 	defer response.Body.Close()
+	if from.MayMistakeToken(response.StatusCode) {
+		return errStarting
+	}
 	return decode(r, response, review)
+}
+
+// MayMistakeToken reports whether an answer is the 401 of an apiserver that is starting, and may not know good tokens yet. One that is only overloaded is believed.
+func (s *Server) MayMistakeToken(status int) bool {
+	return status == http.StatusUnauthorized && (s.start.underWay() || s.health.Load() == unready)
 }
 
 func (s *Server) request(ctx context.Context, method, path, body string) *http.Request {
