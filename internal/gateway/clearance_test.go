@@ -45,7 +45,7 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, `{"versions": [{"groupVersion": "admissionregistration.k8s.io/v1", "version": "v1"}]}`)
 	case path == admissionAPI+"/v1":
 		fmt.Fprint(w, `{"resources": [{"name": "mutatingwebhookconfigurations"}, {"name": "validatingadmissionpolicies/status"}]}`)
-	case strings.Contains(path, "/events"):
+	case strings.Contains(path, "/events"), strings.Contains(path, "/leases/"):
 		w.WriteHeader(http.StatusUnsupportedMediaType)
 	case strings.HasSuffix(path, "/selfsubjectrulesreviews"):
 		fmt.Fprint(w, `{"status": {"incomplete": false}}`)
@@ -63,7 +63,7 @@ func (b *rulebook) serve(w http.ResponseWriter, r *http.Request) {
 	case b.restored.Load():
 		fmt.Fprint(w, `{"metadata": {"resourceVersion": "3"}}`)
 	default:
-		fmt.Fprint(w, `{"metadata": {"resourceVersion": "9"}, "items": [{"metadata": {"name": "shop"}}]}`)
+		fmt.Fprint(w, `{"metadata": {"resourceVersion": "9"}, "items": [{"metadata": {"name": "shop"}}, {"metadata": {"name": "kube-node-lease"}}]}`)
 	}
 }
 
@@ -99,12 +99,22 @@ func (r *rig) clearing(book *rulebook, auditPolicy string) func() bool {
 }
 
 func (r *rig) clearingIn(book *rulebook, auditPolicy string) func(namespace string) bool {
+	return r.startClearance(book, auditPolicy, clearance.CreateEvent)
+}
+
+// renewing is clearing for a renewal.
+func (r *rig) renewing(book *rulebook) func() bool {
+	clearsIn := r.startClearance(book, clearance.None, clearance.UpdateLease)
+	return func() bool { return clearsIn("kube-node-lease") }
+}
+
+func (r *rig) startClearance(book *rulebook, auditPolicy string, op clearance.Op) func(namespace string) bool {
 	cleared := must(clearance.Start(r.t.Context(), clearance.Options{
-		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{clearance.Events}, AuditPolicy: auditPolicy},
+		Settings:   clearance.Settings{Unaudited: auditPolicy != clearance.None && !book.needsAudit, Resources: []clearance.Resource{op.Resource()}, AuditPolicy: auditPolicy},
 		APIServers: clearance.APIServersOf(r.apiservers), Store: book, Probe: book.probe, Refusal: func(clearance.Resource) error { return nil }, Log: r.options.Log,
 	}))
 	return func(namespace string) bool {
-		_, ok := cleared.Clears(clearance.CreateEvent, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")
+		_, ok := cleared.Clears(op, &user.DefaultInfo{Name: "system:node:a"}, namespace, "")
 		return ok
 	}
 }
@@ -113,23 +123,24 @@ func TestTheLastRulesHoldWhileTheirShardIsDown(t *testing.T) {
 	t.Parallel()
 	book := new(rulebook)
 	r := before(t, book.serve)
-	clears := r.clearing(book, clearance.None)
+	clears := r.renewing(book)
 	eventually(t, "a write to be cleared", clears)
 	book.down.Store(true)
 	time.Sleep(clearance.Freshness)
 	eventually(t, "a write to be cleared in the outage", clears)
-	eventually(t, "a new gateway to clear one", r.clearing(book, clearance.None))
+	eventually(t, "a new gateway to clear one", r.renewing(book))
 	book.cutOff.Store(true)
 	book.down.Store(false)
 	eventually(t, "none to be cleared once only the apiserver lacks the rules", func() bool { return !clears() })
 }
 
 // To a gateway that is cut off along with its apiserver, the rules' shard is down. The other side goes on changing them.
-func TestAWebhookThatIsAddedBeyondAPartitionCountsOnlyOnceThatHeals(t *testing.T) {
+func TestAWebhookThatIsAddedBeyondAPartitionCountsForRenewalsOnlyOnceThatHeals(t *testing.T) {
 	t.Parallel()
 	ours, theirs := new(rulebook), new(rulebook)
-	cutOffClears, otherClears := before(t, ours.serve).clearing(ours, clearance.None), before(t, theirs.serve).clearing(theirs, clearance.None)
-	eventually(t, "both gateways to clear a write", func() bool { return cutOffClears() && otherClears() })
+	cutOffClears, otherClears := before(t, ours.serve).renewing(ours), before(t, theirs.serve).renewing(theirs)
+	cutOffClearsEvents := before(t, ours.serve).clearing(ours, clearance.None)
+	eventually(t, "both gateways to clear a write", func() bool { return cutOffClears() && otherClears() && cutOffClearsEvents() })
 	ours.down.Store(true)
 	ours.webhook.Store(true)
 	theirs.webhook.Store(true)
@@ -137,7 +148,8 @@ func TestAWebhookThatIsAddedBeyondAPartitionCountsOnlyOnceThatHeals(t *testing.T
 	if otherClears() {
 		t.Error("the gateway that has the webhook clears a write")
 	}
-	eventually(t, "the cut-off gateway to clear a write by its last rules, as the manual says", cutOffClears)
+	eventually(t, "the cut-off gateway to clear no Event", func() bool { return !cutOffClearsEvents() })
+	eventually(t, "the cut-off gateway to clear a renewal by its last rules, as the manual says", cutOffClears)
 	ours.down.Store(false)
 	eventually(t, "none to be cleared once the partition has healed", func() bool { return !cutOffClears() })
 }
@@ -154,10 +166,10 @@ func TestTheLastRulesOutlastTheAPIServersCaches(t *testing.T) {
 		}
 	})
 	book.down.Store(true)
-	clears := r.clearing(book, clearance.None)
+	clears := r.renewing(book)
 	eventually(t, "a write to be cleared in the outage", clears)
 	dropped.Store(true)
-	if r.clearing(book, clearance.None)() {
+	if r.renewing(book)() {
 		t.Error("a gateway that never had the rules cleared a write")
 	}
 	time.Sleep(clearance.Freshness)
@@ -186,7 +198,7 @@ func TestRulesThatAreRefusedGoStaleInAnOutage(t *testing.T) {
 				} else {
 					book.serve(w, r)
 				}
-			}).clearing(book, clearance.None)
+			}).renewing(book)
 			eventually(t, "a write to be cleared", clears)
 			book.down.Store(true)
 			eventually(t, "none to be cleared", func() bool { return !clears() })
@@ -197,7 +209,7 @@ func TestRulesThatAreRefusedGoStaleInAnOutage(t *testing.T) {
 func TestAnAPIServerThatHasTheRulesOutweighsAnOutage(t *testing.T) {
 	t.Parallel()
 	r, ours, theirs := newRig(t), new(rulebook), new(rulebook)
-	clears := r.start(r.apiserver(ours.serve), r.apiserver(theirs.serve)).clearing(ours, clearance.None)
+	clears := r.start(r.apiserver(ours.serve), r.apiserver(theirs.serve)).renewing(ours)
 	eventually(t, "a write to be cleared", clears)
 	ours.down.Store(true)
 	time.Sleep(clearance.Freshness)

@@ -53,9 +53,14 @@ type hook struct {
 const admissionAPI = "/apis/" + admissionregistration.GroupName + "/"
 
 // hookResources are those of the admissionAPI that the gateway follows.
-var hookResources = []string{
-	"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
-	"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies", "v1/mutatingadmissionpolicies",
+var hookResources = []string{"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies", "v1/mutatingadmissionpolicies"}
+
+// versionsOf returns the paths at which apiservers may serve a resource, given the one with v1. All have the same keys in the store.
+func versionsOf(resource string) []string {
+	if !optional(resource) {
+		return []string{resource}
+	}
+	return []string{resource, strings.Replace(resource, "v1/", "v1beta1/", 1), strings.Replace(resource, "v1/", "v1alpha1/", 1)}
 }
 
 // optional reports whether apiservers may have a resource turned off.
@@ -75,10 +80,10 @@ func followAdmission(ctx context.Context, o Options) *admission {
 	return a
 }
 
-func (a *admission) evidence() evidence {
-	e := weakest(a.namespaces.evidence(), a.quotas.evidence())
+func (a *admission) evidence(resource Resource) evidence {
+	e := weakest(a.namespaces.evidence(resource), a.quotas.evidence(resource))
 	for _, m := range a.hooks {
-		e = weakest(e, m.evidence())
+		e = weakest(e, m.evidence(resource))
 	}
 	return e
 }

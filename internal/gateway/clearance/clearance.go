@@ -281,9 +281,9 @@ func (c *Clearance) sum(op Op, files *rules) (evidence, grant) {
 	case fault != nil:
 		return weakest(files.evidence(), evidence{err: fault}), grant{}
 	case granted.reason != "":
-		return weakest(files.evidence(), c.admission.evidence(), c.roles().evidence(op)), granted
+		return weakest(files.evidence(), c.admission.evidence(op.Resource()), c.roles().evidence(op)), granted
 	default:
-		return weakest(files.evidence(), c.admission.evidence()), granted
+		return weakest(files.evidence(), c.admission.evidence(op.Resource())), granted
 	}
 }
 

@@ -17,7 +17,11 @@ import (
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-const readEvery = 500 * time.Millisecond
+const (
+	readEvery = 500 * time.Millisecond
+	// The reads of the store, a watch and an apiserver's probes have all timed out by then.
+	outageShowsWithin = 2 * Freshness
+)
 
 var errNotLocated = errors.New("the store is not known to hold them")
 
@@ -38,6 +42,8 @@ type mirror[V any] struct {
 	versions map[string]string       // the resourceVersion of every object, by its key after the resource's prefix
 	kept     map[string]map[string]V // by namespace and name
 	current  evidence
+	// held is when it last had the newest rules that the gateway could get. It is zero while the store shows a change that it lacks.
+	held time.Time
 }
 
 // startMirror returns a mirror of the collection at a path of the API, which works until ctx ends.
@@ -48,16 +54,38 @@ func startMirror[V any](ctx context.Context, o Options, at string, digest func(*
 	return m
 }
 
-func (m *mirror[V]) evidence() evidence {
+// evidence lets renewals go on by the last rules while nobody can show newer ones. Events stop, since a cut looks the same as that outage.
+func (m *mirror[V]) evidence(resource Resource) evidence {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	if resource == Leases && m.held.After(m.current.at) {
+		return evidence{m.held, m.current.err}
+	}
 	return m.current
 }
 
 func (m *mirror[V]) learn(began time.Time, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.current.learn(began, err)
+	if m.current.learn(began, err); err == nil {
+		m.held = began
+	}
+}
+
+// hold takes a time at which there was nothing newer to be had. Rules that were not good until about then stay stale.
+func (m *mirror[V]) hold(at time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if at.Sub(m.held) < outageShowsWithin {
+		m.held = at
+	}
+}
+
+// setHeld takes the time of a read from an apiserver's cache, or zero.
+func (m *mirror[V]) setHeld(at time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.held = at
 }
 
 func (m *mirror[V]) named(name string) (v V, ok bool) {
@@ -108,6 +136,7 @@ func (m *mirror[V]) readStore(ctx context.Context) error {
 		changed, err = m.decode(changes) // since the watcher may have changed more
 	}
 	if err != nil {
+		m.setHeld(time.Time{})
 		return err
 	}
 	m.mu.Lock()

@@ -204,7 +204,7 @@ func (a *modelAPIServer) Open(ctx context.Context, uri string) (io.ReadCloser, e
 		body = []byte(`{"versions": [{"groupVersion": "admissionregistration.k8s.io/v1", "version": "v1"}]}`)
 	case uri == admissionAPI+"v1":
 		body = []byte(`{"resources": [{"name": "mutatingwebhookconfigurations"}]}`)
-	case optional(target.Path):
+	case optional(target.Path) && !strings.Contains(uri, "/v1beta1/"):
 		err = &upstream.StatusError{Code: http.StatusNotFound}
 	default:
 		body, err = a.collection(ctx, resource, target.Query())

@@ -176,20 +176,45 @@ func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
 	})
 }
 
-// The manual lists this among what still needs an apiserver.
-func TestNothingIsClearedWhileTheRulesShardAndAllAPIServersAreDown(t *testing.T) {
+func TestRenewalsOutlastTheRulesShardAndAllAPIServers(t *testing.T) {
+	for _, shardFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 1)
+			w.store.leasesApart = true
+			w.startGateway()
+			w.idle(settingTime)
+			w.store.setDown(shardFirst)
+			w.idle(2 * ruleTime)
+			for _, a := range w.apiservers {
+				w.become(a, gone)
+			}
+			w.idle(2 * ruleTime)
+			w.store.setDown(true)
+			for range 60 {
+				if w.idle(time.Second); !w.clearance.ClearsAsARule(UpdateLease) {
+					t.Fatalf("renewals have stopped after %v", time.Since(w.began))
+				}
+			}
+			if w.clearance.InForce(CreateEvent) {
+				t.Error("an Event is cleared by rules that nobody can show")
+			}
+			w.store.setDown(false)
+			if w.idle(ruleTime); !w.clearance.InForce(CreateEvent) {
+				t.Error("no Event is cleared, though the shard is back")
+			}
+		})
+	}
+}
+
+func TestAnOutageDoesNotHideAChangeThatTheGatewayCouldNotRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := silenceAll(t, func(s *modelStore) { s.leasesApart = true })
+		w := silenceAll(t, func(s *modelStore) { s.encrypted = true })
+		w.place(webhook, true)
+		time.Sleep(time.Second)
 		w.store.setDown(true)
 		time.Sleep(ruleTime)
-		if w.clearance.InForce(CreateEvent) || w.clearance.InForce(UpdateLease) {
-			t.Error("a write is cleared by rules that nobody can show")
-		}
-		time.Sleep(time.Minute)
-		w.store.setDown(false)
-		time.Sleep(ruleTime)
-		if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
-			t.Error("a write is not cleared, though the shard is back")
+		if w.clearance.InForce(UpdateLease) {
+			t.Error("a renewal is cleared")
 		}
 	})
 }

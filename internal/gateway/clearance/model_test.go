@@ -55,7 +55,7 @@ type world struct {
 	obstacles map[obstacle]bool
 	// These are the last times at which each statement was true.
 	allowed, forbidden [opCount]time.Time
-	storeDown          time.Time
+	storeDown, storeUp time.Time
 	unwell, answered   map[*modelAPIServer]time.Time
 	// What the gateway must have learnt by now.
 	knownGood, knownBad map[*modelAPIServer]bool
@@ -77,6 +77,9 @@ func newWorld(t *testing.T, seed uint64) *world {
 		doubts:   doubts{flawed: map[*modelAPIServer]time.Duration{}},
 	}
 	w.store.set(modelKey{"namespaces", core.NamespaceNodeLease}, &core.Namespace{TypeMeta: kind("v1", "Namespace"), ObjectMeta: metav1.ObjectMeta{Name: core.NamespaceNodeLease}}, true)
+	w.store.set(modelKey{"mutatingadmissionpolicies", "idle"}, &admissionregistration.MutatingAdmissionPolicy{
+		TypeMeta: kind("admissionregistration.k8s.io/v1beta1", "MutatingAdmissionPolicy"), ObjectMeta: metav1.ObjectMeta{Name: "idle"},
+	}, true)
 	for _, o := range []obstacle{webhook, quota, leaving, unbound, powerless} {
 		w.place(o, false)
 	}
@@ -213,6 +216,8 @@ func (w *world) observe() {
 	now := time.Now()
 	if w.store.down {
 		w.storeDown = now
+	} else {
+		w.storeUp = now
 	}
 	allWell := true
 	for _, a := range w.apiservers {
@@ -262,6 +267,8 @@ func (w *world) judge(op Op, namespace, name string) {
 		must(false, "a setting forbids it")
 	case w.unheard.mustStop(op):
 		must(false, "an apiserver that it cannot examine has run for too long")
+	case op.Resource() == Events && now.Sub(w.storeUp) > ruleTime:
+		must(false, "the rules may have changed beyond a cut")
 	case w.mustStopInDoubt(op):
 		must(false, "a setting that it cannot test forbids it")
 	case w.unheard.mayStop(op), w.mayStopInDoubt(op):
@@ -365,7 +372,7 @@ func TestClearanceFollowsItsModel(t *testing.T) {
 		})
 	}
 	t.Log(judged)
-	if len(judged) != 7 {
+	if len(judged) != 8 {
 		t.Errorf("some kind of moment was never judged")
 	}
 }

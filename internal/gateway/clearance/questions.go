@@ -80,7 +80,7 @@ func checkAdmissionAPI(ctx context.Context, server APIServer) error {
 	}
 	for _, resource := range served {
 		_, name, _ := strings.Cut(resource, "/")
-		followed := slices.Contains(hookResources, resource) || !optional(resource) && slices.Contains(hookResources, "v1/"+name)
+		followed := slices.Contains(hookResources, "v1/"+name) && (!optional(resource) || slices.Contains(versionsOf("v1/"+name), resource))
 		// A binding or a status does nothing without its policy.
 		if !followed && !strings.HasSuffix(name, "admissionpolicybindings") && !strings.HasSuffix(name, "/status") {
 			return ObjectionError(fmt.Sprintf("it serves the admission rules %q, which the gateway does not follow", resource))

@@ -23,7 +23,7 @@ func followRoles(ctx context.Context, o Options) *roles {
 }
 
 func (r *roles) evidence(op Op) evidence {
-	current := weakest(r.granted.evidence(), r.bound.evidence())
+	current := weakest(r.granted.evidence(op.Resource()), r.bound.evidence(op.Resource()))
 	grants := func(role string) bool {
 		granted, _ := r.granted.named(role)
 		return slices.Contains(granted, op)

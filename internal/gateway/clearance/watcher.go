@@ -37,7 +37,7 @@ var (
 	errNoneReady = errors.New("no apiserver is ready")
 	errCutShort  = errors.New("a watch ended early")
 	// errOutage means that neither the gateway nor its apiservers can read the rules. An apiserver would judge a forwarded
-	// write by its caches, so the gateway goes on judging by those too. See journal/bugs/an-outage-of-the-rules-fails-renewals.md.
+	// renewal by its caches, so the gateway goes on judging by those too. See journal/bugs/an-outage-of-the-rules-fails-renewals.md.
 	errOutage = errors.New("the shard that holds the rules is down")
 )
 
@@ -46,7 +46,9 @@ type recipient interface {
 	replace([]object)
 	change(_ *object, exists bool)
 	learn(began time.Time, err error)
-	evidence() evidence
+	hold(time.Time)
+	setHeld(time.Time)
+	evidence(Resource) evidence
 }
 
 // A watcher feeds a mirror from the apiservers, while the store cannot.
@@ -58,15 +60,15 @@ type watcher struct {
 	*source
 	mirror recipient
 
+	paths    []string    // of the resource in each version of the API. The one that was last found is first
 	version  string      // from which to watch, or "" to list
 	inTurn   []APIServer // the one that failed last is at the end
 	inOutage bool
-	hasLast  bool // it has read a cache in this outage, and has not gone stale since
 }
 
 // startWatcher goes on from a revision of the store, or lists for 0. Once stop has returned, the mirror is left alone.
 func startWatcher(ctx context.Context, from *source, to recipient, revision int64) (stop func()) {
-	w := &watcher{source: from, mirror: to}
+	w := &watcher{source: from, mirror: to, paths: versionsOf(from.path)}
 	if revision > 0 && from.place.Load() == inTheStore {
 		w.version = strconv.FormatInt(revision, 10)
 	}
@@ -87,8 +89,11 @@ func (w *watcher) run(ctx context.Context) {
 		began := time.Now()
 		err := w.advance(ctx)
 		w.mirror.learn(began, err)
-		if errors.Is(err, errNoneReady) || err != nil && w.mirror.evidence().fault() != nil {
-			w.version, w.hasLast = "", false // the store may have been restored meanwhile
+		if errors.Is(err, errNoneReady) {
+			w.mirror.hold(began)
+		}
+		if errors.Is(err, errNoneReady) || err != nil && w.mirror.evidence(Leases).fault() != nil {
+			w.version = "" // the store may have been restored meanwhile
 		}
 		if err != nil || w.version == "" {
 			pause.For(ctx, watchTime-time.Since(began))
@@ -103,11 +108,11 @@ func (w *watcher) advance(ctx context.Context) error {
 	err := errNoneReady
 	for ; len(ready) > 0; ready = ready[1:] {
 		var present witness
-		switch present, err = w.catchUp(ctx, ready...); {
+		switch present, err = w.catchUpInAnyVersion(ctx, ready); {
 		case err == nil:
 			return w.follow(ctx, present)
 		case errors.Is(err, errOutage):
-			return w.followCache(ctx, ready[0])
+			return cmp.Or(w.followCache(ctx, ready[0]), errOutage)
 		case !notFound(err):
 			return err
 		}
@@ -120,9 +125,20 @@ func (w *watcher) advance(ctx context.Context) error {
 	return err
 }
 
+func (w *watcher) catchUpInAnyVersion(ctx context.Context, servers []APIServer) (present witness, err error) {
+	for range w.paths {
+		present, err = w.catchUp(ctx, w.paths[0], servers)
+		if !notFound(err) {
+			break
+		}
+		w.paths = append(w.paths[1:], w.paths[0])
+	}
+	return present, err
+}
+
 func (w *watcher) follow(ctx context.Context, present witness) error {
 	if had, _ := strconv.ParseInt(w.version, 10, 64); had > present.version || w.inOutage { // the store may have been restored
-		w.version, w.inOutage, w.hasLast = "", false, false
+		w.version, w.inOutage = "", false
 	}
 	err := w.step(ctx, present.server, "")
 	if err == nil {
@@ -138,12 +154,13 @@ func (w *watcher) follow(ctx context.Context, present witness) error {
 func (w *watcher) followCache(ctx context.Context, server APIServer) error {
 	w.inOutage = true
 	w.move(server, len(w.inTurn)-1)
+	began := time.Now()
 	err := w.step(ctx, server, "?resourceVersion=0")
-	if status, ok := errors.AsType[*upstream.StatusError](err); ok && status.NoCache && w.hasLast {
-		pause.For(ctx, watchTime)
-		return nil
+	if err == nil {
+		w.mirror.setHeld(began)
+	} else if status, ok := errors.AsType[*upstream.StatusError](err); ok && status.NoCache {
+		w.mirror.hold(began)
 	}
-	w.hasLast = w.hasLast || err == nil
 	return err
 }
 
@@ -177,7 +194,7 @@ func hasStatus(err error, code int) bool {
 func (w *watcher) list(ctx context.Context, server APIServer, query string) error {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	body, err := server.Open(ctx, w.path+query)
+	body, err := server.Open(ctx, w.paths[0]+query)
 	if err != nil {
 		return err
 	}
@@ -202,7 +219,7 @@ func (w *watcher) watch(ctx context.Context, server APIServer) error {
 	ctx, cancel := context.WithTimeout(ctx, watchTime+watchGrace)
 	defer cancel()
 	began := time.Now()
-	body, err := server.Open(ctx, fmt.Sprintf("%s?watch=true&timeoutSeconds=%d&resourceVersion=%s", w.path, watchTime/time.Second, url.QueryEscape(w.version)))
+	body, err := server.Open(ctx, fmt.Sprintf("%s?watch=true&timeoutSeconds=%d&resourceVersion=%s", w.paths[0], watchTime/time.Second, url.QueryEscape(w.version)))
 	if err != nil {
 		return err
 	}
@@ -233,7 +250,7 @@ type witness struct {
 }
 
 // catchUp finds a witness, and gives the first apiserver a head start. It fails at once if that one lacks the resource.
-func (w *watcher) catchUp(ctx context.Context, servers ...APIServer) (witness, error) {
+func (w *watcher) catchUp(ctx context.Context, path string, servers []APIServer) (witness, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	type answer struct {
@@ -242,7 +259,7 @@ func (w *watcher) catchUp(ctx context.Context, servers ...APIServer) (witness, e
 	}
 	answers := make(chan answer, 1+mostRepeats)
 	ask := func(server APIServer) {
-		version, err := presentVersion(ctx, server, w.path)
+		version, err := presentVersion(ctx, server, path)
 		answers <- answer{witness{server, version}, err}
 	}
 	go ask(servers[0])
