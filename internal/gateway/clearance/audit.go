@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
 	"k8s.io/apiserver/pkg/authentication/user"
 )
 
@@ -22,12 +23,13 @@ var errUntested = errors.New("its audit policy has not been tested yet")
 // A scope is the writes that no audit policy can tell apart, except by the name of their node or object.
 type scope struct {
 	op        Op
-	namespace string // or "" for that of the op's example
-	groups    string // those that not every node has, each before a newline
+	namespace string         // or "" for that of the op's example
+	groups    string         // those that not every node has, each before a newline
+	level     auditapi.Level // in the gateway's copy
 }
 
-func scopeOf(op Op, node user.Info, namespace string) scope {
-	s := scope{op: op}
+func scopeOf(op Op, node user.Info, namespace string, level auditapi.Level) scope {
+	s := scope{op: op, level: level}
 	if op.Resource() == Events {
 		s.namespace = namespace
 	}
@@ -38,6 +40,11 @@ func scopeOf(op Op, node user.Info, namespace string) scope {
 	}
 	return s
 }
+
+func (s scope) logged() bool { return s.level != auditapi.LevelNone }
+
+// awaitsItsTest reports whether such writes are forwarded to a ready apiserver until that has first passed. Renewals that the gateway logs are not.
+func (s scope) awaitsItsTest() bool { return !s.logged() || s.op.Resource() == Events }
 
 // example returns a request of a made-up node.
 func (s scope) example() (node user.Info, namespace, name string) {
@@ -57,7 +64,7 @@ type auditPolicy struct {
 	noise  int // how many requests were logged during the last test of several scopes. Only testTogether uses it
 }
 
-// An auditTest has no error if the apiserver logs no write of a scope.
+// An auditTest has no error if the apiserver logs no write of a scope above its level.
 type auditTest struct {
 	err  error
 	at   time.Time
@@ -113,30 +120,34 @@ func (p *auditPolicy) takeWanted() (scopes []scope) {
 	return scopes
 }
 
-// fault says why the policy may log an op that the gateway's copy does not.
+// fault says why the policy may log more of an op than the gateway's copy.
 func (p *auditPolicy) fault(op Op, files *rules, goesByItsCopy bool) error {
+	s := scope{op: op, level: files.levelAsARule(op)}
 	switch {
 	case p == nil:
 		return errUnasked
 	case p.exists && !goesByItsCopy:
 		return errAudits
-	case !p.exists || files.auditsAsARule(op):
+	case !p.exists || files.err != nil || s.level == auditapi.LevelRequestResponse:
 		return nil
 	case files.audit == nil:
 		return errHasPolicy
-	default:
-		return p.lastTest(scope{op: op}).err
 	}
+	err := p.lastTest(s).err
+	if objects(err) || s.awaitsItsTest() {
+		return err
+	}
+	return nil
 }
 
-// judgeAudit reports whether the apiserver has shown that it logs no write of a scope, and asks for a test if one is due.
+// judgeAudit reports whether the apiserver has shown that it logs no write of a scope above its level, and asks for a test if one is due.
 // It blocks them if it has been found to log them, or could get a forwarded one and has not shown that.
 func (i *inspector) judgeAudit(s scope) (passes, blocks bool) {
 	p, ready := i.policy.Load(), i.server.Ready()
 	if p == nil {
 		return false, ready
 	}
-	if !p.exists {
+	if !p.exists || s.level == auditapi.LevelRequestResponse {
 		return true, false
 	}
 	last := p.lastTest(s)
@@ -146,7 +157,7 @@ func (i *inspector) judgeAudit(s scope) (passes, blocks bool) {
 	if last.inherited != nil && i.clock.expired(*last.inherited) {
 		return false, ready && s.op.Resource() == Events
 	}
-	return last.err == nil, last.err != nil && ready || objects(last.err)
+	return last.err == nil, last.err != nil && ready && s.awaitsItsTest() || objects(last.err)
 }
 
 func (i *inspector) testWanted(ctx context.Context) {
@@ -163,7 +174,7 @@ func (i *inspector) testWanted(ctx context.Context) {
 func (i *inspector) testTogether(ctx context.Context, p *auditPolicy, wanted []scope) {
 	scopes := slices.DeleteFunc(slices.Clone(wanted), func(s scope) bool {
 		last := p.lastTest(s)
-		return last.inherited == nil && !errors.Is(last.err, errUntested)
+		return s.level != wanted[0].level || last.inherited == nil && !errors.Is(last.err, errUntested)
 	})
 	each := max(fewestFeigned, 2*p.noise)
 	if scopes = scopes[:min(len(scopes), mostFeignedTogether/each)]; len(scopes) < 2 {
@@ -182,11 +193,12 @@ func (i *inspector) testTogether(ctx context.Context, p *auditPolicy, wanted []s
 func (i *inspector) testPolicy(ctx context.Context, s scope) {
 	p := i.policy.Load()
 	last := p.lastTest(s)
-	if !last.due() {
+	if !last.due() || s.level == auditapi.LevelRequestResponse {
 		return
 	}
 	err := i.count(ctx, s, errMayLog, func(before, after tally, n float64) (holds, fails bool) {
-		return after.logged-before.logged < n, after.unlogged-before.unlogged < n
+		above, others := after.auditedSince(before, s.level)
+		return above < n, others < n
 	})
 	if ctx.Err() != nil {
 		return
@@ -198,7 +210,7 @@ func (i *inspector) testPolicy(ctx context.Context, s scope) {
 	switch {
 	case inherited != nil, err != nil && objects(last.err):
 		err = last.err
-	case objects(err) && s != scope{op: s.op}:
+	case objects(err) && s != scope{op: s.op, level: s.level}:
 		i.options.Log.Warn("forwarding some writes, in spite of --direct", "write", s.op, "namespace", s.namespace, "groups", s.groups, "apiserver", i.server.String(), "because", err)
 	}
 	p.tests.Store(s, auditTest{err, time.Now(), min(max(2*last.wait, recountAfter), longestRecountAfter), inherited})

@@ -98,3 +98,25 @@ func TestAnUntestedWriteIsNotLeftOutOfTheLogWhileNoAPIServerAnswers(t *testing.T
 		}
 	})
 }
+
+func TestACopyWithALowerLevelIsNotBelieved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := auditedWorld(t, auditapi.LevelMetadata)
+		for _, c := range []struct {
+			namespace        string
+			level            auditapi.Level
+			events, renewals bool
+		}{
+			{"shop", auditapi.LevelMetadata, true, true},
+			{"shop", auditapi.LevelRequest, false, true},
+			{"shop", auditapi.LevelNone, true, true},
+			{"", auditapi.LevelRequestResponse, false, false},
+		} {
+			w.restartWithRule(c.namespace, c.level)
+			w.idle(settingTime)
+			if w.clearsAnEventOnceTested() != c.events || w.clearance.ClearsAsARule(UpdateLease) != c.renewals {
+				t.Errorf("%+v does not hold", c)
+			}
+		}
+	})
+}

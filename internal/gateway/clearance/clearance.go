@@ -195,10 +195,11 @@ func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) (_ Ter
 		return Terms{}, false
 	}
 	terms := Terms{Key: v.key, Audit: v.files.auditOf(op, node, namespace, name), Reason: v.reason}
-	if terms.Audit.Level != auditapi.LevelNone {
-		return terms, c.audits
+	s := scopeOf(op, node, namespace, terms.Audit.Level)
+	if s.logged() && !c.audits {
+		return Terms{}, false
 	}
-	s, shown, blocked := scopeOf(op, node, namespace), false, false
+	shown, blocked := s.logged(), false // a write that the gateway logs can do without a test while no apiserver answers
 	for _, i := range c.inspectors {
 		passes, blocks := i.judgeAudit(s)
 		shown, blocked = shown || passes && slices.Contains(v.passed, i), blocked || blocks
@@ -229,7 +230,7 @@ func (v *verdict) inForce() bool { return v != nil && time.Until(v.until) > 0 }
 // obstacle says why an op is forwarded as a rule, though its evidence is there.
 func (c *Clearance) obstacle(op Op, files *rules) error {
 	switch {
-	case !c.audits && files.auditsAsARule(op):
+	case !c.audits && files.levelAsARule(op) != auditapi.LevelNone:
 		return errAudited
 	case !c.admission.ignoresAsARule(op):
 		return errAdmitted

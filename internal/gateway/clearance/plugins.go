@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
 )
 
 // harmless admission plugins leave a node's Events and its own Lease alone, or act only on objects that admission.go follows.
@@ -90,7 +92,7 @@ func unchanged(ctx context.Context, server APIServer, examined *plugins) (bool, 
 
 // pluginsIn reads an apiserver's metrics, which are the only place where it names them.
 func pluginsIn(metrics io.Reader) (p plugins) {
-	p.constant = map[string]string{}
+	p.constant, p.audited = map[string]string{}, map[auditapi.Level]float64{}
 	lines := bufio.NewScanner(metrics)
 	for lines.Scan() {
 		line := lines.Bytes()

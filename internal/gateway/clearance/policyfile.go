@@ -42,8 +42,8 @@ func (r *rules) auditOf(op Op, node user.Info, namespace, name string) audit.Req
 	return r.audit.EvaluatePolicyRule(op.Attributes(node, namespace, name))
 }
 
-// auditsAsARule reports whether an op may be logged for the nodes and namespaces that the policy does not name.
-func (r *rules) auditsAsARule(op Op) bool {
+// levelAsARule is that of an op for the nodes and namespaces that the policy does not name.
+func (r *rules) levelAsARule(op Op) auditapi.Level {
 	node, namespace, name := op.example()
-	return r.err != nil || r.auditOf(op, node, namespace, name).Level != auditapi.LevelNone
+	return r.auditOf(op, node, namespace, name).Level
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	auditapi "k8s.io/apiserver/pkg/apis/audit"
 
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -31,7 +32,7 @@ const (
 
 	errAudits    = ObjectionError("it has an audit policy, and the gateway has no audit log: name one in --audit-log-path or --audit-webhook-config-file, or if the nodes' Events and Leases need no audit, give the gateway --direct-unaudited")
 	errHasPolicy = ObjectionError("it has an audit policy: give the gateway a copy, in --audit-policy-file")
-	errMayLog    = ObjectionError("it seems to log these writes, unlike the gateway's --audit-policy-file: copy the policy that it runs with")
+	errMayLog    = ObjectionError("it seems to log these writes at a higher level than the gateway's --audit-policy-file: copy the policy that it runs with")
 	errMayAsk    = ObjectionError("it seems to ask a webhook before its Node authorizer, unlike the gateway's --authorization-mode")
 )
 
@@ -46,8 +47,11 @@ var (
 	askedSeries = regexp.MustCompile(`^apiserver_authorization_(?:webhook_evaluations_total|match_condition_evaluation_seconds_count)\{.*\} (\S+)`)
 )
 
-// A tally is how many requests an apiserver's audit policy has logged and passed over, and how many it has put to authorization webhooks.
-type tally struct{ logged, unlogged, asked float64 }
+// A tally is how many requests an apiserver's audit policy has given each level, and how many it has put to authorization webhooks.
+type tally struct {
+	audited map[auditapi.Level]float64
+	asked   float64
+}
 
 // add takes a line of the metrics.
 func (t *tally) add(line []byte) {
@@ -55,13 +59,23 @@ func (t *tally) add(line []byte) {
 		n, _ := strconv.ParseFloat(string(text), 64) // which Prometheus' client has written
 		return n
 	}
-	if found := auditSeries.FindSubmatch(line); found != nil && string(found[1]) == "None" {
-		t.unlogged += value(found[2])
-	} else if found != nil {
-		t.logged += value(found[2])
+	if found := auditSeries.FindSubmatch(line); found != nil {
+		t.audited[auditapi.Level(found[1])] += value(found[2])
 	} else if found := askedSeries.FindSubmatch(line); found != nil {
 		t.asked += value(found[1])
 	}
+}
+
+// auditedSince returns how many requests were given more than a level, and how many were not. An unknown level counts as more.
+func (t tally) auditedSince(before tally, level auditapi.Level) (above, others float64) {
+	for given, n := range t.audited {
+		if n -= before.audited[given]; given == auditapi.LevelNone || auditapi.LevelNone.Less(given) && level.GreaterOrEqual(given) {
+			others += n
+		} else {
+			above += n
+		}
+	}
+	return above, others
 }
 
 // keepCounting checks each statement until it has held. It then holds until the apiserver loads other settings.
@@ -88,8 +102,8 @@ func (i *inspector) keepCounting(ctx context.Context, found *plugins) {
 		}
 		for _, op := range i.ops {
 			files := i.files.Load()
-			if i.server.Ready() && found.auditing && i.options.goesByItsCopy() && files.audit != nil && !files.auditsAsARule(op) {
-				i.testPolicy(ctx, scope{op: op})
+			if i.server.Ready() && found.auditing && i.options.goesByItsCopy() && files.audit != nil {
+				i.testPolicy(ctx, scope{op: op, level: files.levelAsARule(op)})
 			}
 		}
 		i.testWanted(ctx)
@@ -176,7 +190,7 @@ func (s *streak) add(agrees bool) (enough bool) {
 	return *s == leastContrasts
 }
 
-// loggedAmong feigns n requests of each scope, and returns how many requests of anybody's were logged meanwhile.
+// loggedAmong feigns n requests of each scope, and returns how many requests of anybody's were logged above the scopes' level meanwhile.
 func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int, error) {
 	before := i.readTally(ctx)
 	if before.err != nil {
@@ -189,10 +203,11 @@ func (i *inspector) loggedAmong(ctx context.Context, n int, scopes []scope) (int
 	if after.loaded != before.loaded {
 		return 0, cmp.Or(after.err, errReloaded)
 	}
-	if after.err == nil && after.logged+after.unlogged-before.logged-before.unlogged < float64(n*len(scopes)) {
+	above, others := after.auditedSince(before.tally, scopes[0].level)
+	if after.err == nil && above+others < float64(n*len(scopes)) {
 		return 0, errUncounted
 	}
-	return int(after.logged - before.logged), after.err
+	return int(above), after.err
 }
 
 // feign sends n requests of each scope. It makes up another node for each, so that no cache answers in a webhook's place.
