@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -42,20 +40,16 @@ func (l unwritableLog) Standing() wal.Standing {
 }
 
 // awaitRoom answers the peers' questions, and frees what it can, until the disk has room, the leader's snapshot would make some, a file is lost or ctx ends.
-func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
-	c, err := newCore(p, log, false)
-	if err != nil {
-		return err
-	}
+func (c *core) awaitRoom(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
-	p.unwritable.Store(c)
-	defer p.unwritable.Store(nil)
+	c.unwritable.Store(c)
+	defer c.unwritable.Store(nil)
 	defer func() { c.saver.closeState(ctx, c.endedAt) }()
-	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.saver.shrinkLoop, c.sweeper.finishLoop, c.awaitSmallerSnapshot, func() {
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.saver.shrinkLoop, c.sweeper.finishLoop, c.saver.awaitSmallerSnapshot, func() {
 		for c.await(time.After(reopenEvery)) {
-			if damage := log.CheckFiles(); damage != nil {
+			if damage := c.log.CheckFiles(); damage != nil {
 				c.fail(damage)
-			} else if log.CheckRoom() == nil {
+			} else if c.log.CheckRoom() == nil {
 				c.fail(errors.New("the disk has room again"))
 			}
 		}
@@ -66,32 +60,40 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 var errSnapshotOffered = errors.New("no space is left, and the leader's snapshot would free some")
 
 // awaitSmallerSnapshot closes the core once the leader would answer its return with a snapshot that fits, and is much smaller than its files.
-// Its own state may hold keys and history that the shard has since let go. If the leader would send its log instead, it is asked to drop that.
-func (o *opening) awaitSmallerSnapshot() {
-	for o.await(time.After(snapshotRetryAfter)) {
-		last, _ := o.log.LastIndex()       // which has no error
-		free, _ := o.files.Free(o.DataDir) // on an error, assume that nothing is free
-		helps := func(bytes int64) bool {
-			return bytes <= disk.SnapshotRoom(free, o.diskReserve.saved) && o.log.Sizes().Total > worthShrinking(bytes)
+// Its own state may hold keys and history that the shard has since let go.
+func (s *saver) awaitSmallerSnapshot() {
+	if !s.await(time.After(snapshotRetryAfter)) {
+		return
+	}
+	last, _ := s.log.LastIndex() // which has no error
+	for wait := beginSnapshotWait(s.now()); s.await(time.After(snapshotCheckEvery)); {
+		leader := s.leadingPeer(s.ctx)
+		if leader == nil {
+			continue
 		}
-		for _, r := range o.group().Replicas {
-			switch s, ok := o.statusOfPeer(o.ctx, r); {
-			case !ok || s.Role != RoleLeader:
-			case s.FirstIndex > last+1 && helps(s.SnapshotBytes):
-				o.fail(errSnapshotOffered)
-			case helps(s.Bytes):
-				o.declineLogOf(r, last)
-			}
+		b, ok := s.askBacklog(leader, last)
+		free, _ := s.files.Free(s.DataDir) // on an error, assume that nothing is free
+		files := s.log.Sizes().Total
+		room := catchUpRoom{log: s.diskReserve.catchUpRoom(free + files).log, snapshot: s.diskReserve.catchUpRoom(free).snapshot}
+		switch {
+		case ok && b.IsSnapshot && b.Bytes <= room.snapshot && files > worthShrinking(b.Bytes):
+			s.fail(errSnapshotOffered)
+		case ok && files > worthShrinking(b.KeyBytes):
+			s.takeSteps(wait.next(b, room, s.roomWithoutFiles(free), s.now()), leader, last)
+		default:
+			wait = beginSnapshotWait(s.now())
 		}
 	}
 }
 
-func (o *opening) declineLogOf(leader *topology.Replica, after uint64) {
-	ctx, cancel := context.WithTimeout(o.ctx, stepWithin)
-	defer cancel()
-	if err := o.ask(ctx, leader, http.MethodPost, fmt.Sprint("/decline-log?after=", after), nil); err != nil {
-		o.Log.Warn("could not ask the leader for a snapshot", "error", err)
+// leadingPeer returns nil if none says that it leads.
+func (p *process) leadingPeer(ctx context.Context) *topology.Replica {
+	for _, r := range p.group().Replicas {
+		if s, ok := p.statusOfPeer(ctx, r); ok && s.Role == RoleLeader {
+			return r
+		}
 	}
+	return nil
 }
 
 func (p *process) statusOfPeer(ctx context.Context, r *topology.Replica) (s Status, ok bool) {

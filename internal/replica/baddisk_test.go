@@ -30,13 +30,14 @@ const ampleDiskBytes = 256 << 30
 
 // diskFaults are those of one replica. The zero value has none.
 type diskFaults struct {
-	size        atomic.Int64 // of the disk from the replica's next start on, or 0 for ampleDiskBytes
-	free        atomic.Int64 // what the disk says is free, unless this is 0
-	noSnapshots atomic.Bool
-	full        atomic.Bool // no segment may grow by more than a sector, until one is removed
-	noWrites    atomic.Bool // no segment may grow at all
-	unreadable  atomic.Pointer[string]
-	replaced    atomic.Bool // a copy takes each segment's place as that is scrubbed
+	size          atomic.Int64 // of the disk from the replica's next start on, or 0 for ampleDiskBytes
+	free          atomic.Int64 // what the disk says is free, unless this is 0
+	noSnapshots   atomic.Bool
+	slowSnapshots atomic.Bool // none gets past its first step
+	full          atomic.Bool // no segment may grow by more than a sector, until one is removed
+	noWrites      atomic.Bool // no segment may grow at all
+	unreadable    atomic.Pointer[string]
+	replaced      atomic.Bool // a copy takes each segment's place as that is scrubbed
 }
 
 type badDisk struct {
@@ -60,6 +61,9 @@ func (d badDisk) Free(dir string) (int64, error) {
 }
 
 func (d badDisk) Create(path string, use disk.Use) (disk.File, error) {
+	for use == disk.Background && d.slowSnapshots.Load() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if use == disk.Background && d.noSnapshots.Load() {
 		return nil, &fs.PathError{Op: "create", Path: path, Err: syscall.ENOSPC}
 	}

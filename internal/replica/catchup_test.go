@@ -59,6 +59,10 @@ func TestAFollowerThatAwaitsASnapshotStillTakesWhatTheQuorumNeeds(t *testing.T) 
 	if !admits(mebibyteAt(committed+1)) || !admits(nil) {
 		t.Error("it holds back a new entry, or an empty append")
 	}
+	gate.needed.Store(true)
+	if !admits(mebibyteAt(committed)) || gate.admits(&consensus.Message{Fill: mebibyteAt(2)}) {
+		t.Error("while it is needed it holds back an entry after its gap, or fetches the gap")
+	}
 }
 
 func TestAFollowerWaitsOnlyForASnapshotThatCanHelp(t *testing.T) {

@@ -30,6 +30,7 @@ const (
 type compactionPlan struct {
 	due       atomic.Pointer[state.OwnCompaction]
 	keepUntil atomic.Int64 // the time until which a late watcher needs history
+	requested historyRequest
 }
 
 // keepHistory takes a router's word that a watcher is late. That lasts through a starved client's pauses.
@@ -72,8 +73,9 @@ func (a *applier) planCompaction() {
 
 // compactionDue also returns the shortage, if any, that brings the compaction forward.
 func (c *core) compactionDue(store *state.Store, now time.Duration) (due state.OwnCompaction, cutFor shortage) {
-	age, bytes, short := c.historyLimits(store)
-	forLists := short == ofDisk && c.self.Shard.Class.Policy().HistoryTakesSpare
+	age, bytes, short := c.historyLimits(store, now)
+	_, requested := c.compactTo.requested.bytes(now) // by a follower that serves nobody, so no client should pay for it
+	forLists := short == ofDisk && (c.self.Shard.Class.Policy().HistoryTakesSpare || requested)
 	// To keep more of a flood's history takes fresh memory, which slows it, and so waits for a need.
 	forWatcher := int64(now) < c.compactTo.keepUntil.Load()
 	due.ForDisk = forLists || forWatcher
@@ -124,10 +126,15 @@ func (c *core) historyMemory(store *state.Store, takesSpare bool) (bytes int64) 
 }
 
 // historyLimits returns the age and size past which history should be compacted, and what sets them.
-func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64, short shortage) {
+func (c *core) historyLimits(store *state.Store, now time.Duration) (age time.Duration, bytes int64, short shortage) {
 	age, bytes = c.self.Shard.HistoryAge, c.historyMemory(store, c.self.Shard.Class.Policy().HistoryTakesSpare)
-	switch disk := c.account.disks.shard(); {
-	case !disk.tight():
+	disk := c.account.disks.shard()
+	tight := disk.tight()
+	if requested, ok := c.compactTo.requested.bytes(now); ok && requested < store.Stats().HistoryBytes && (!tight || requested < disk.history) {
+		tight, disk.history = true, requested
+	}
+	switch {
+	case !tight:
 		return age, bytes, ofMemory
 	case disk.history <= store.RetiredIn(2*leastHistoryAge) || disk.exhausted() || store.Orders():
 		return max(min(age, store.Stats().HistoryAge*3/4), leastHistoryAge), bytes, ofDisk // so that the next snapshot can do without it

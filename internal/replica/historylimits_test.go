@@ -67,7 +67,7 @@ func TestATightDiskTakesOnlyTheHistoryThatItCannotAfford(t *testing.T) {
 		leader := &core{account: &account{}, opening: opening{process: &process{self: topology.Default(2379).Shard("pods").Replicas[0], Options: Options{Share: share}}}}
 		room, _ := roomWith(c.free, store.Stats(), wal.Sizes{SinceSnapshot: c.files, Total: c.files}, true)
 		leader.account.disks.verdict.Store(&room)
-		age, bytes, short := leader.historyLimits(store)
+		age, bytes, short := leader.historyLimits(store, 0)
 		if cut := store.CompactionDue(age, bytes); cut < c.least || cut > c.most || cut > 0 && short != ofDisk {
 			t.Errorf("%+v: %d s are cut, for want of %s", c, cut, short)
 		}

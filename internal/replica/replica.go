@@ -213,16 +213,18 @@ func (p *process) noteTrouble(err error) {
 
 // serve serves from an open log until that fails or ctx ends. One that is offered a snapshot needs no room for entries.
 func (p *process) serve(ctx context.Context, log *wal.Log, offered bool) error {
-	if err := makeRoom(log); err != nil && !offered {
-		p.noteTrouble(err)
-		return p.awaitRoom(ctx, log)
-	}
-	c, err := newCore(p, log, true)
+	full := makeRoom(log)
+	writable := full == nil || offered
+	c, err := newCore(p, log, writable)
 	if err != nil {
 		return err
 	}
+	if !writable {
+		p.noteTrouble(full)
+		return c.abandonIfSpare(ctx, c.awaitRoom(ctx))
+	}
 	p.core.Store(c)
-	return c.run(ctx)
+	return c.abandonIfSpare(ctx, c.run(ctx))
 }
 
 // accept hands each connection to the current core, or closes it if there is none.

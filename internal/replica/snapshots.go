@@ -302,7 +302,7 @@ func (w cancelableWriter) Write(p []byte) (int, error) {
 func (s *saver) shrinkLoop() {
 	for wait := reopenEvery; s.await(time.After(wait)); {
 		if s.replayed() && s.shrinkDue() {
-			if err := s.shrink(); err != nil && s.ctx.Err() == nil {
+			if err := s.gauge.freeBy(s.shrink); err != nil && s.ctx.Err() == nil {
 				s.Log.Warn("could not save a snapshot", "error", err)
 			}
 			wait = snapshotRetryAfter
