@@ -50,13 +50,14 @@ func (c *core) rouse() {
 }
 
 // rouseFor is rouse for a read. A stripe that has dozed first hears from the ordering group, so that it is no further behind than one that has not.
+// It answers without that only once it takes itself to be cut off.
 func (s *stripe) rouseFor(q shardapi.ReadRequest) {
 	const staleAfter = 400 * time.Millisecond
 	since := func(at *atomic.Int64) time.Duration { return s.now() - time.Duration(at.Load()) }
 	if s.rouse(); q.Linearizable || q.Op == shardapi.OpChanges || s.doze.endedAt.Load() == 0 {
 		return
 	}
-	for since(&s.doze.endedAt) < catchUpWithin && since(&s.learnedAt) > staleAfter {
+	for since(&s.doze.endedAt) < doubtAfter && since(&s.learnedAt) > staleAfter {
 		time.Sleep(time.Millisecond)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestADozingReplicaSeldomLooksAtAShortDisk(t *testing.T) {
@@ -27,4 +29,20 @@ func TestADozingReplicaSeldomLooksAtAShortDisk(t *testing.T) {
 			t.Errorf("woken after a millisecond, it waits %v", took)
 		}
 	})
+}
+
+func TestAStripeThatHasDozedAnswersOnceItHasNewsOrIsCutOff(t *testing.T) {
+	for newsAfter, waits := range map[time.Duration]time.Duration{130 * time.Millisecond: 130 * time.Millisecond, 450 * time.Millisecond: 450 * time.Millisecond, time.Hour: doubtAfter} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &stripe{core: &core{opening: opening{process: &process{started: time.Now()}}}}
+			time.Sleep(time.Second)
+			s.doze.endedAt.Store(int64(s.now()))
+			defer time.AfterFunc(newsAfter, func() { s.learnedAt.Store(int64(s.now())) }).Stop()
+			began := time.Now()
+			s.rouseFor(shardapi.ReadRequest{Op: shardapi.OpRange})
+			if took := time.Since(began); took < waits || took > waits+time.Millisecond {
+				t.Errorf("with news after %v it waits %v", newsAfter, took)
+			}
+		})
+	}
 }
