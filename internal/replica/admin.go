@@ -148,6 +148,7 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("POST /shorten-replay", p.withCore(serveShortenReplay))
 	p.Admin.HandleFunc("GET /backlog", p.withCore(serveBacklog))
 	p.Admin.HandleFunc("POST /shorten-history", p.verb(shortenHistory))
+	p.Admin.HandleFunc("POST /keep-history", p.verb(hearOfLateWatcher))
 	p.Admin.HandleFunc("POST /decline-log", p.verb(declineLog))
 	p.Admin.HandleFunc("POST /version", p.verb(raiseVersion))
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))

@@ -30,16 +30,8 @@ const (
 type compactionPlan struct {
 	due       atomic.Pointer[state.OwnCompaction]
 	keepUntil atomic.Int64 // the time until which a late watcher needs history
+	passOnAt  atomic.Int64 // when the peers should next hear of that
 	requested historyRequest
-}
-
-// keepHistory takes a router's word that a watcher is late. That lasts through a starved client's pauses.
-func (c *core) keepHistory() {
-	const lasts = 30 * time.Second
-	now := c.now()
-	if c.compactTo.keepUntil.Swap(int64(now+lasts)) < int64(now) {
-		c.Log.Info("a watcher is late, so history may take the memory that the keys leave")
-	}
 }
 
 // take returns a revision of 0 if none is due, or if it has been taken.
