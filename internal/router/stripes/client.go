@@ -27,7 +27,7 @@ import (
 )
 
 const (
-	// Writes and reads fail at once when the ordering group has had no leader for this long. A range delete waits as long for a stripe.
+	// A range delete waits this long for a stripe.
 	maxOutage  = 3 * time.Second
 	retryPause = 20 * time.Millisecond
 	sizesEvery = 250 * time.Millisecond
@@ -63,7 +63,7 @@ func connectEdition(o shardclient.Options, groups []*topology.Shard, connect fun
 	order := connect(o)
 	var stripes []Shard
 	for _, o.Shard = range groups {
-		o.Epoch = epochOf(o.Shard, order)
+		o.Epoch, o.Order = epochOf(o.Shard, order), order
 		stripes = append(stripes, connect(o))
 	}
 	c := New(order, stripes, roundGap(o.Docket, groups[0]))
@@ -193,7 +193,7 @@ func (c *Client) stripeOf(op shardapi.Op, body []byte) (int, shardapi.Code) {
 		}
 		number = own
 	}
-	if c.order.View().LeaderlessFor > maxOutage && !request.Serializable() {
+	if c.order.View().Overdue() && !request.Serializable() {
 		return 0, shardapi.NoLeader
 	}
 	return number, shardapi.OK
@@ -201,7 +201,7 @@ func (c *Client) stripeOf(op shardapi.Op, body []byte) (int, shardapi.Code) {
 
 // stripeOfGets goes by the first key, since all are of one stripe.
 func (c *Client) stripeOfGets(q shardclient.Read) (int, shardapi.Code) {
-	if q.Linearizable && c.order.View().LeaderlessFor > maxOutage {
+	if q.Linearizable && c.order.View().Overdue() {
 		return 0, shardapi.NoLeader
 	}
 	keys := codec.NewReader(q.Body)

@@ -34,7 +34,7 @@ func (c *Client) NextPrefixRound() PrefixRound { return PrefixRound{c.NextRound(
 
 // Borrow answers a linearizable OpGets. It passes the keys that may exist.
 func (r PrefixRound) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
-	if r.client.order.View().LeaderlessFor > maxOutage {
+	if r.client.order.View().Overdue() {
 		return shardapi.Reply{Code: shardapi.NoLeader}, nil
 	}
 	s := r.settle(ctx)

@@ -508,7 +508,7 @@ func (w *Writer) shed(write *Write, retryAfter time.Duration) {
 
 // refusal is the code for a write whose time has run out. If there is no leader, it reports that instead of overload.
 func (w *Writer) refusal() shardapi.Code {
-	if w.leader == nil {
+	if w.leader == nil || w.failFast {
 		return shardapi.NoLeader
 	}
 	return shardapi.Refused
@@ -544,6 +544,14 @@ func (w *Writer) Tick(now time.Duration) {
 	}
 	w.queue.RoundTrip = w.trips.usual()
 	w.queue.Shed(now, w.shed)
+}
+
+// GiveUp ends the writes that wait, as the end of the grace without a leader would. It does nothing to later ones.
+func (w *Writer) GiveUp(now time.Duration) {
+	defer func(was bool) { w.failFast = was }(w.failFast)
+	w.failFast = true
+	w.failQueued(now)
+	w.sweep(now)
 }
 
 func (w *Writer) failQueued(now time.Duration) {

@@ -56,6 +56,8 @@ type Options struct {
 	Stamps *readstamps.Table
 	// Epoch, for a stripe, asks its ordering group in which epoch it serves.
 	Epoch func(context.Context) (epoch uint64, known bool)
+	// Order, for a stripe, is the client of its ordering group. Writes and linearizable reads wait no longer for that than its own do.
+	Order interface{ View() View }
 }
 
 // A View is what the Client last heard of its shard.
@@ -65,10 +67,14 @@ type View struct {
 	Followed            bool   // the Client reaches no leader, but a follower has lately been applying one's entries
 	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
+	Grace               time.Duration // for which requests wait without a leader
 	Pace                time.Duration // shardapi.Grant.Pace
 	Revision            int64
 	Bytes, BudgetBytes  int64
 }
+
+// Overdue reports whether the group has had no leader for so long that requests no longer wait for one.
+func (v View) Overdue() bool { return v.LeaderlessFor > v.Grace }
 
 // A Client talks to the replicas of one shard.
 type Client struct {
@@ -165,11 +171,15 @@ func (c *Client) View() View {
 	}
 	if r.leader == nil {
 		now := c.now()
-		v.LeaderlessFor, v.Followed = now-r.leaderLost, now < r.followedUntil
+		v.LeaderlessFor, v.Grace, v.Followed = now-r.leaderLost, r.grace, now < r.followedUntil
 	} else {
 		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
 	}
 	return v
+}
+
+func (c *Client) orderIsOverdue() bool {
+	return c.options.Order != nil && c.options.Order.View().Overdue()
 }
 
 // SettlesByKey reports whether the leader takes Read.ByKey into account. It never blocks.
@@ -235,6 +245,9 @@ func (c *Client) keepHouse() {
 			}
 			c.followMembersLocked(now)
 			c.chooseRoutesLocked(now)
+			if c.orderIsOverdue() {
+				c.writer.GiveUp(now)
+			}
 			c.writer.Tick(now)
 			c.complainLocked(now)
 			c.refreshDictionariesLocked(now)

@@ -130,7 +130,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			}
 			c.dismissHelper(target, routes)
 		}
-		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > session.MaxWait {
+		if c.View().Overdue() || q.Linearizable && c.orderIsOverdue() || c.now()-began > session.MaxWait {
 			return failure(shardapi.NoLeader)
 		}
 		select {
