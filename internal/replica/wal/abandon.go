@@ -23,7 +23,7 @@ func (l *Log) Abandon() error {
 	if err := errors.Join(closed, l.dir.removeWhere(tempSuffix, func(uint64) bool { return true })); err != nil {
 		return err
 	}
-	return l.replace(manifest{lineage: Lineage{History: l.view.manifest.lineage.History}, lost: true, firstWrite: l.tail.nextWrite}, nil, false)
+	return l.replace(manifest{lineage: Lineage{History: l.view.lineage.History}, lost: true, firstWrite: l.tail.nextWrite}, nil, false)
 }
 
 func (l *Log) makeTemporary(suffix string) error {

@@ -130,7 +130,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			}
 			c.dismissHelper(target, routes)
 		}
-		if c.View().Overdue() || q.Linearizable && c.orderIsOverdue() || c.now()-began > session.MaxWait {
+		if c.givesUp(q, began) {
 			return failure(shardapi.NoLeader)
 		}
 		select {
@@ -145,6 +145,10 @@ func (c *Client) read(ctx context.Context, q Read) result {
 			return failure(shardapi.Resend)
 		}
 	}
+}
+
+func (c *Client) givesUp(q Read, began time.Duration) bool {
+	return c.View().Overdue() || q.Linearizable && c.orderIsOverdue() || c.now()-began > session.MaxWait
 }
 
 // waysOf reports whether a read should first go to any follower, and whether the feeder chooses its replica.
