@@ -51,6 +51,24 @@ func TestAFeedLeavesAnApiserverWhoseCacheIsStuck(t *testing.T) {
 	}
 }
 
+func TestCallersListAgainIfOnlyAStuckApiserverHasTheirVersion(t *testing.T) {
+	t.Parallel()
+	store, r := newMockStore(), newRig(t)
+	store.put("services", "shop", "web", 10)
+	stuck, restarted := r.apiserver(withStuckCache(new(atomic.Int64))), r.apiserver(store.apiserver())
+	r.start(stuck, restarted)
+	restarted.unready.Store(true)
+	r.await(restarted, false)
+	w := r.node().watch(allServices, firstVersion)
+	r.awaitServed(store, 1)
+	restarted.unready.Store(false)
+	w.want(t, "END", 0)
+	r.node().watch(allServices, firstVersion).want(t, "ERROR", 0)
+
+	w = r.node().watch(allServices, store.version())
+	w.want(t, "MODIFIED", store.put("services", "shop", "web", 10))
+}
+
 func TestRequestsLeaveAnApiserverWhosePodsAreLate(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

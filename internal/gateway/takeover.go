@@ -9,11 +9,13 @@ import (
 	"k8s.io/apimachinery/pkg/watch"
 
 	"example.com/keyspace.git/internal/gateway/h2"
+	"example.com/keyspace.git/internal/gateway/resume"
 	"example.com/keyspace.git/internal/gateway/served"
 	"example.com/keyspace.git/internal/gateway/watchstream"
 )
 
 // A takeover that fails, as while its feed starts, is tried again after firstRetry, and then after twice as long each time.
+// It goes on at lastRetry while the feed is in doubt, since the watch may be at an apiserver that is late, and sends no bookmark.
 const firstRetry, lastRetry = 50 * time.Millisecond, 15 * time.Second
 
 // A takeover receives a relayed watch that the gateway could serve itself. It passes the answer on until it knows a version up to which
@@ -156,14 +158,18 @@ func (t *takeover) tryLocked(wait time.Duration) {
 	if t.feed == nil || t.reached == 0 || t.splitter.Held() > 0 {
 		return
 	}
-	recovering := t.feed.Recovering()
+	recovering, inDoubt := t.feed.Recovering(), t.feed.InDoubt()
 	switch {
 	case t.feed.Continue(t.request.servedCaller(t.read), t.reached):
 		t.endRelayLocked()
 	case t.expiry != nil && (!recovering || wait > lastRetry):
 		t.request.Received(t.expiry, true)
 		t.endRelayLocked()
-	case wait <= lastRetry:
+	case t.read.Version != 0 && !t.read.InitialEvents && !recovering && t.feed.Outdated(t.reached):
+		t.request.Received(resume.ListAgain(t.splitter.Encoding), true)
+		t.endRelayLocked()
+	case wait <= lastRetry || inDoubt:
+		wait = min(wait, lastRetry)
 		t.retry = time.AfterFunc(wait, func() {
 			t.mu.Lock()
 			defer t.mu.Unlock()

@@ -185,6 +185,10 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 	}
 	seconds, _ := strconv.Atoi(cmp.Or(query.Get("timeoutSeconds"), "3600"))
 	timeout := time.After(time.Duration(seconds) * time.Second)
+	var nearlyOver <-chan time.Time
+	if seconds > 2 {
+		nearlyOver = time.After(time.Duration(seconds-2) * time.Second)
+	}
 	for {
 		s.mu.Lock()
 		news, changed := s.changes[min(after-firstVersion, len(s.changes)):], s.changed
@@ -203,6 +207,8 @@ func (s *mockStore) watch(w http.ResponseWriter, r *http.Request, oldest int, se
 		select {
 		case <-changed:
 		case <-restarted:
+		case <-nearlyOver:
+			send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d"}}`, after))
 		case <-timeout:
 			send("BOOKMARK", fmt.Sprintf(`{"metadata":{"resourceVersion":"%d"}}`, after))
 			return

@@ -92,6 +92,6 @@ func (b *body) end(err error) {
 	case !b.following && b.progress.any:
 		b.err = ErrUnsafeCut
 	case !b.progress.safeToCut(b.uri):
-		b.ready = append(b.ready, listAgain(b.splitter.Encoding)...)
+		b.ready = append(b.ready, ListAgain(b.splitter.Encoding)...)
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 func TestClientsReadTheEndOfAnUnsafeCutAsExpired(t *testing.T) {
 	for _, encoding := range []watchstream.Encoding{watchstream.JSON, watchstream.Protobuf} {
-		event, _ := encoding.Read(listAgain(encoding))
+		event, _ := encoding.Read(ListAgain(encoding))
 		status, _, err := scheme.Codecs.UniversalDeserializer().Decode(event.Object, nil, nil)
 		if err != nil || !apierrors.IsResourceExpired(apierrors.FromObject(status)) {
 			t.Errorf("in encoding %d it is %v, %v", encoding, status, err)
@@ -32,7 +32,7 @@ func TestABodyThatBreaksInAnInitialEventDoesNotEndQuietly(t *testing.T) {
 		want    string
 		wantErr error
 	}{
-		"a break":             {io.ErrUnexpectedEOF, 1000, whole + string(listAgain(watchstream.JSON)), nil},
+		"a break":             {io.ErrUnexpectedEOF, 1000, whole + string(ListAgain(watchstream.JSON)), nil},
 		"a break and no room": {io.ErrUnexpectedEOF, len(whole), whole + half, ErrUnsafeCut},
 		"the apiserver's end": {io.EOF, 1000, whole + half, nil},
 	} {

@@ -45,9 +45,9 @@ func (p *progress) safeToCut(uri string) bool {
 	return r.ofOneObject() || !(p.place.Partway() && r.ofEvents() || !p.notOnlyAdded && r.beginsWithEveryObject())
 }
 
-// listAgain returns the frame with which a watch ends that is not safe to cut.
-func listAgain(encoding watchstream.Encoding) []byte {
-	status := apierrors.NewResourceExpired("the gateway has had to end the watch among events from which it cannot be resumed").ErrStatus
+// ListAgain returns a frame that ends a watch, and has its caller list again.
+func ListAgain(encoding watchstream.Encoding) []byte {
+	status := apierrors.NewResourceExpired("the gateway has ended the watch where it cannot be resumed").ErrStatus
 	status.TypeMeta = metav1.TypeMeta{APIVersion: "v1", Kind: "Status"}
 	object, _ := json.Marshal(status) // none of these can fail to be written
 	if encoding == watchstream.Protobuf {

@@ -363,7 +363,7 @@ func (w *Watch) finish(data []byte, err error) {
 	case !w.following && w.progress.any && !SafeToCutAnywhere(w.URI):
 		w.Caller.Failed(ErrUnsafeCut)
 	case !w.failed && !w.progress.safeToCut(w.URI):
-		w.Caller.Received(listAgain(w.splitter.Encoding), true)
+		w.Caller.Received(ListAgain(w.splitter.Encoding), true)
 	default:
 		w.Caller.Failed(err)
 	}

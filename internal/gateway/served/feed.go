@@ -16,7 +16,7 @@ import (
 
 const (
 	tickEvery = 100 * time.Millisecond
-	// A feed counts as open, or as current, for this long after it was last seen to be. That bridges the change from one upstream watch to the next.
+	// A feed counts as open, or as alive, for this long after it was last seen to be. That bridges the change from one upstream watch to the next.
 	lately = time.Second
 	// A feed that no apiserver has served for this long ends its watches.
 	longestSilence = time.Minute
@@ -34,19 +34,23 @@ type Feed struct {
 	server   *Server
 	wantedAt time.Time // the server's lock guards it
 
-	// openAt is when an upstream watch was last seen to be open, and currentAt when that also had an apiserver that showed signs of life.
-	openAt, currentAt atomic.Pointer[time.Time]
-	// doubtedSince is nil unless the last proof has failed.
-	doubtedSince atomic.Pointer[time.Time]
-	snapshots    [forms]snapshots
-	forbidden    atomic.Bool // the gateway's user has been refused the resource, and no round has gone well since
+	// openAt is when an upstream watch was last seen to be open, and aliveAt when that also had an apiserver that showed signs of life.
+	openAt, aliveAt atomic.Pointer[time.Time]
+	// doubtedSince is nil while the feed is current, and missedSince unless its last rounds have missed the store's version. See proof.go.
+	doubtedSince, missedSince atomic.Pointer[time.Time]
+	leftLateAt                atomic.Pointer[time.Time] // when it last gave up a log that only late apiservers could continue
+	failed                    failedProofs
+	snapshots                 [forms]snapshots
+	forbidden                 atomic.Bool // the gateway's user has been refused the resource, and no round has gone well since
 
-	mu        sync.Mutex
-	log       *watchlog.Log // or nil
-	gap       *gap          // or nil. The log goes on from its end
-	counted   int64         // the log's bytes, as the server and the room know them
-	edition   int64         // rises with each event, and each new log
-	gathering bool          // see gather.go
+	mu         sync.Mutex
+	log        *watchlog.Log // or nil
+	gap        *gap          // or nil. The log goes on from its end
+	counted    int64         // the log's bytes, as the server and the room know them
+	edition    int64         // rises with each event, and each new log
+	goal       uint64        // the store's version in this round, until the log has come to it. Otherwise 0
+	soundFloor uint64        // the version at which the log began, or last crossed a gap
+	gathering  bool          // see gather.go
 }
 
 func startFeed(s *Server, key feedKey) *Feed {
@@ -54,10 +58,12 @@ func startFeed(s *Server, key feedKey) *Feed {
 	for form := range forms {
 		f.snapshots[form].feed, f.snapshots[form].form = f, form
 	}
+	f.markUnknown()
 	ctx, stop := context.WithCancel(s.ctx)
 	go func() {
 		(&follower{feed: f}).run(ctx)
 		f.replaceLog(nil)
+		f.markCurrent() // so that nobody waits for it
 	}()
 	go func() {
 		defer stop()
@@ -76,10 +82,10 @@ func markNow(at *atomic.Pointer[time.Time]) { at.Store(new(time.Now())) }
 func (f *Feed) isOpen() bool { return isRecent(&f.openAt, lately) }
 
 func (f *Feed) isCurrent(within time.Duration) bool {
-	return isRecent(&f.currentAt, within) && f.doubtedSince.Load() == nil
+	return isRecent(&f.aliveAt, within) && f.doubtedSince.Load() == nil && !f.isBehind()
 }
 
-// tend keeps the log within its limits, ends the watches while the feed is silent, and returns when nobody wants the feed.
+// tend keeps the log within its limits, ends the watches while the feed is silent or late, and returns when nobody wants the feed.
 func (f *Feed) tend(ctx context.Context) {
 	for pause.For(ctx, lately) {
 		readers := 0
@@ -88,18 +94,30 @@ func (f *Feed) tend(ctx context.Context) {
 			f.trimLocked()
 			readers = f.log.Readers()
 		}
-		if readers > 0 && !isRecent(&f.currentAt, longestSilence) {
-			f.server.Log.Warn("ending the watches that the gateway serves of a resource, since no apiserver has served it for a minute", "resource", f.name)
-			f.log.Dismiss()
-		} else if readers > 0 && f.doubtedTooLong() {
-			f.server.Log.Warn("ending the watches that the gateway serves of a resource, since no apiserver has shown for five minutes that its cache is current", "resource", f.name)
-			f.log.Dismiss()
+		if readers > 0 {
+			f.dismissIfStaleLocked()
 		}
 		f.mu.Unlock()
 		if readers == 0 && f.server.retireIfUnwanted(f) {
 			return
 		}
 	}
+}
+
+func (f *Feed) dismissIfStaleLocked() {
+	var why string
+	switch {
+	case !isRecent(&f.aliveAt, longestSilence):
+		why = "no apiserver has served it for a minute"
+	case lasted(&f.missedSince, longestLag):
+		why = "its own watch stays behind the store"
+	case f.doubtedTooLong():
+		why = "no apiserver has shown for five minutes that its cache is current"
+	default:
+		return
+	}
+	f.server.Log.Warn("ending the watches that the gateway serves of a resource, since "+why, "resource", f.name)
+	f.log.Dismiss()
 }
 
 // trimLocked leaves the log half of what the other feeds do not use. So busy feeds get equal parts, and a new one always finds some.
@@ -125,13 +143,16 @@ func (f *Feed) countLocked(bytes int64) {
 // replaceLog ends the watches of the present log. next may be nil.
 func (f *Feed) replaceLog(next *watchlog.Log) {
 	f.openAt.Store(nil)
-	f.currentAt.Store(nil)
+	f.aliveAt.Store(nil)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.log != nil {
 		f.log.Close()
 	}
-	f.log, f.gap = next, nil
+	f.log, f.gap, f.soundFloor = next, nil, 0
+	if next != nil {
+		f.soundFloor = next.Floor()
+	}
 	f.edition++
 	f.countLocked(0)
 }
@@ -157,6 +178,7 @@ func (f *Feed) record(event watchstream.Event, frame []byte) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	defer f.checkGoalLocked()
 	if event.Type == watch.Bookmark {
 		f.log.Advance(version)
 		return nil
@@ -187,7 +209,7 @@ func (f *Feed) join(a *Answer, object string, after uint64) bool {
 	if f.gap != nil && after < f.gap.to && f.gap.unchanged(object, after) {
 		after = f.gap.to
 	}
-	return f.log != nil && f.isOpen() && f.log.Join(&a.cursor, a, object, after)
+	return f.takesLocked(after) && f.log.Join(&a.cursor, a, object, after)
 }
 
 // Recovering reports whether the feed may soon resume watches that the apiservers cannot.

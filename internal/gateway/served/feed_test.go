@@ -16,12 +16,12 @@ type idleReader struct{}
 func (idleReader) Wake() {}
 
 func TestASilentFeedEndsItsWatchesAfterAMinuteAndIsThenDropped(t *testing.T) {
-	testFeedEndsItsWatches(t, time.Minute, func(f *Feed) { markNow(&f.currentAt) })
+	testFeedEndsItsWatches(t, time.Minute, func(f *Feed) { markNow(&f.aliveAt) })
 }
 
 func TestAnOpenFeedWithNoProofEndsItsWatchesAfterFiveMinutes(t *testing.T) {
 	testFeedEndsItsWatches(t, 5*time.Minute, func(f *Feed) {
-		f.currentAt.Store(new(time.Now().Add(time.Hour)))
+		f.aliveAt.Store(new(time.Now().Add(time.Hour)))
 		markNow(&f.doubtedSince)
 	})
 }

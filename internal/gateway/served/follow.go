@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -27,7 +26,7 @@ import (
 const (
 	// An apiserver sends a bookmark shortly before a watch's timeout. So a feed is a row of short watches, called rounds, each at an apiserver chosen anew.
 	// The round after any change is brief. That soon brings the feed to a version from which an apiserver that has just started can go on.
-	usualRound, briefRound = 30 * time.Second, 4 * time.Second
+	usualRound, briefRound = 10 * time.Second, 4 * time.Second
 	askTimeout             = 3 * time.Second
 	longestRest            = 5 * time.Second
 )
@@ -43,23 +42,25 @@ var (
 // A follower fills a feed's log. It runs on one goroutine.
 type follower struct {
 	feed      *Feed
-	expired   []*upstream.Server // that cannot go on from expiredAt
+	expired   []apiserver // that cannot go on from expiredAt
 	expiredAt uint64
-	failed    failedProofs
-	restarts  int       // of the log, since a round last went well
-	began     time.Time // the log
+	place     watchstream.Place // of the log's last event
+	restarts  int               // of the log, since a round last went well
+	began     time.Time         // the log
 }
 
 func (w *follower) run(ctx context.Context) {
 	length := briefRound
-	w.failed = failedProofs{}
 	for rest := time.Duration(0); ctx.Err() == nil && pause.For(ctx, rest); {
 		err := w.round(ctx, length)
+		wasBrief := length == briefRound
 		length = briefRound
 		switch {
 		case err == nil:
 			length, rest, w.expired, w.restarts = usualRound, 0, nil, 0
-		case errors.Is(err, errServerSwap), errors.Is(err, errUnproven), errors.Is(err, errExpired) && w.restarts < mostRestarts:
+		case errors.Is(err, errMissed) && wasBrief: // which may be too short for the events that it has to catch up with
+			length, rest = usualRound, 0
+		case errors.Is(err, errServerSwap), errors.Is(err, errUnproven), errors.Is(err, errMissed), errors.Is(err, errExpired) && w.restarts < mostRestarts:
 			rest = 0
 		case errors.Is(err, errWentBack), errors.Is(err, errDisordered), errors.Is(err, errSilent):
 			w.dropLog(err)
@@ -99,64 +100,69 @@ func (w *follower) dropLog(why error) {
 		w.feed.server.Log.Warn("ending the watches that the gateway serves of a resource", "resource", w.feed.name, "because", why)
 	}
 	w.feed.replaceLog(nil)
-	w.expired = nil
+	w.expired, w.place = nil, watchstream.Place{}
 }
 
 func (w *follower) silent() bool {
-	return time.Since(w.began) > historyAge && !isRecent(&w.feed.currentAt, historyAge)
-}
-
-// healthiest returns the apiservers that are as well as any.
-func healthiest(set *upstream.Set) []*upstream.Server {
-	general := slices.DeleteFunc(slices.Clone(set.Servers()), func(s *upstream.Server) bool { return !s.General })
-	best := slices.MinFunc(general, upstream.HealthiestFirst).Health()
-	well := slices.DeleteFunc(slices.Clone(general), func(s *upstream.Server) bool { return s.Health() < best })
-	if len(well) == 0 { // their health has changed meanwhile
-		return general
-	}
-	return well
+	return time.Since(w.began) > historyAge && !isRecent(&w.feed.aliveAt, historyAge)
 }
 
 // round follows one upstream watch to its end, and begins a new log first if there is none that an apiserver can continue.
 func (w *follower) round(ctx context.Context, length time.Duration) error {
-	servers := healthiest(w.feed.server.APIServers)
-	from, hasLog := w.feed.version()
+	f := w.feed
+	if !f.isOpen() {
+		f.markUnknown()
+	}
+	servers := f.server.healthiest()
+	from, hasLog := f.version()
+	if w.place.Partway() {
+		from = w.place.Complete()
+	}
 	if from != w.expiredAt {
 		w.expired = nil
 	}
-	able := slices.DeleteFunc(slices.Clone(servers), func(s *upstream.Server) bool { return slices.Contains(w.expired, s) })
+	able := without(servers, w.expired...)
 	switch {
 	case hasLog && w.silent():
 		return errSilent
 	case len(able) == 0:
-		return w.passExpiry(ctx, servers[rand.N(len(servers))], from)
+		return w.passExpiry(ctx, f.failed.choose(servers), from, errExpired)
+	case len(able) < len(servers) && lasted(&f.missedSince, logPatience):
+		return w.leaveLate(ctx, able, without(servers, able...), from)
 	}
-	server := w.failed.choose(able)
+	server := f.failed.choose(able)
 	if !hasLog {
 		var err error
-		server, from, err = w.feed.longestHistory(ctx, servers, w.restarts)
+		server, from, err = f.longestHistory(ctx, f.failed.best(servers), w.restarts)
 		if err != nil {
 			return err
 		}
-		w.feed.replaceLog(watchlog.New(from, w.feed.byName))
+		f.replaceLog(watchlog.New(from, f.byName))
 		w.began = time.Now()
 		w.restarts++
 	}
-	err := w.watch(ctx, server, servers, from, length, len(able) == 1)
-	if errors.Is(err, errUnproven) {
-		w.failed[server] = time.Now()
-	}
+	err := f.judge(ctx, server, w.watch(ctx, server, servers, from, length, len(able) == 1))
 	if errors.Is(err, errExpired) {
 		w.expired, w.expiredAt = append(w.expired, server), from
 	}
 	return err
 }
 
+// leaveLate is for a log that only late apiservers can continue.
+func (w *follower) leaveLate(ctx context.Context, late, others []apiserver, reached uint64) error {
+	err := w.passExpiry(ctx, w.feed.failed.choose(others), reached, errBehind)
+	for _, server := range late {
+		w.feed.failed.note(server)
+	}
+	markNow(&w.feed.leftLateAt)
+	return err
+}
+
 // passExpiry is for a log that no apiserver can continue. It crosses the gap if that may save callers their lists, and otherwise drops the log.
-func (w *follower) passExpiry(ctx context.Context, server *upstream.Server, reached uint64) error {
+func (w *follower) passExpiry(ctx context.Context, server apiserver, reached uint64, why error) error {
 	f := w.feed
 	if !f.byName || f.openAt.Load() == nil {
-		w.dropLog(errExpired)
+		w.dropLog(why)
 		return errExpired
 	}
 	g, err := f.readGap(ctx, server, reached)
@@ -164,7 +170,7 @@ func (w *follower) passExpiry(ctx context.Context, server *upstream.Server, reac
 	switch {
 	case err == nil:
 		f.crossGap(g)
-		w.expired = nil
+		w.expired, w.place = nil, watchstream.Place{}
 		w.restarts++
 		return errExpired
 	case errors.Is(err, errTooLarge), refused && refusal.Code == http.StatusGone:
@@ -173,7 +179,7 @@ func (w *follower) passExpiry(ctx context.Context, server *upstream.Server, reac
 	return err
 }
 
-func (w *follower) watch(ctx context.Context, server *upstream.Server, servers []*upstream.Server, from uint64, length time.Duration, alone bool) error {
+func (w *follower) watch(ctx context.Context, server apiserver, servers []apiserver, from uint64, length time.Duration, alone bool) error {
 	f := w.feed
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -183,15 +189,19 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 	deadline := time.AfterFunc(briefRound+askTimeout, func() { end(context.DeadlineExceeded) })
 	defer deadline.Stop()
 	var opened atomic.Bool
-	helpers.Go(func() { end(w.supervise(ctx, server, servers, &opened)) })
-	helpers.Go(func() { end(f.prove(ctx, server, from, alone)) })
+	helpers.Go(func() { end(w.supervise(ctx, server, servers, length, &opened)) })
+	helpers.Go(func() { end(f.prove(ctx, server, without(servers, server), from, alone)) })
 	headCame := func() {
 		opened.Store(true)
 		deadline.Reset(length + askTimeout)
 	}
+	w.place.Rewind()
 	err := f.readWatch(ctx, server, watchQuery(from, length), headCame, func(event watchstream.Event, frame []byte) error {
 		if f.isOpen() {
-			markNow(&f.currentAt)
+			markNow(&f.aliveAt)
+		}
+		if version, _ := VersionOf(event.ResourceVersion); !w.place.Take(event, version) {
+			return nil
 		}
 		return f.record(event, frame)
 	})
@@ -204,19 +214,21 @@ func (w *follower) watch(ctx context.Context, server *upstream.Server, servers [
 	return err
 }
 
-// supervise tells the feed that it is open and current while that holds, and returns why the round must end.
+// supervise tells the feed that it is open and alive while that holds, and returns why the round must end.
 // A refusal of the version comes just after the answer's head, so the feed counts as open only from a later tick.
-func (w *follower) supervise(ctx context.Context, server *upstream.Server, servers []*upstream.Server, opened *atomic.Bool) error {
+func (w *follower) supervise(ctx context.Context, server apiserver, servers []apiserver, length time.Duration, opened *atomic.Bool) error {
 	for tick, wasOpen := tickEvery/5, false; pause.For(ctx, tick); wasOpen = opened.Load() {
 		// The head itself is a sign of life, also from an apiserver that is too busy to pass its checks.
 		if wasOpen && (server.Ready() || tick != tickEvery) {
-			markNow(&w.feed.currentAt)
+			markNow(&w.feed.aliveAt)
 		}
 		if wasOpen {
 			tick = tickEvery
 			markNow(&w.feed.openAt)
 		}
-		if !slices.Equal(servers, healthiest(w.feed.server.APIServers)) {
+		// A brief round at a healthy apiserver is left to come to its bookmark.
+		now := w.feed.server.healthiest()
+		if !slices.Contains(now, server) || length > briefRound && !slices.Equal(servers, now) {
 			return errServerSwap
 		}
 	}
@@ -239,7 +251,7 @@ func (expiry) Unwrap() error { return errExpired }
 var tooOld = regexp.MustCompile(`too old resource version: \d+ \((\d+)\)|resourceVersion for the provided watch is too old|has been compacted`)
 
 // readWatch passes on a watch's events until it ends, or take fails. The frames are lent. No error has any of an event's text.
-func (f *Feed) readWatch(ctx context.Context, server *upstream.Server, query url.Values, opened func(), take func(watchstream.Event, []byte) error) error {
+func (f *Feed) readWatch(ctx context.Context, server apiserver, query url.Values, opened func(), take func(watchstream.Event, []byte) error) error {
 	response, err := f.get(ctx, server, query, "identity")
 	if err != nil {
 		return err
@@ -282,7 +294,7 @@ func (f *Feed) takeFrame(frame []byte, take func(watchstream.Event, []byte) erro
 }
 
 // get asks for the feed's objects as the gateway's own user.
-func (f *Feed) get(ctx context.Context, server *upstream.Server, query url.Values, acceptEncoding string) (*http.Response, error) {
+func (f *Feed) get(ctx context.Context, server apiserver, query url.Values, acceptEncoding string) (*http.Response, error) {
 	response, err := server.Get(ctx, f.uri(query), mediaTypes[f.encoding], acceptEncoding)
 	if err != nil {
 		return nil, err
@@ -300,7 +312,7 @@ func (f *Feed) probeURI() string {
 }
 
 // storeVersion reads the store's present version through an apiserver.
-func (f *Feed) storeVersion(ctx context.Context, server *upstream.Server) (uint64, error) {
+func (f *Feed) storeVersion(ctx context.Context, server apiserver) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var list struct{ Metadata metav1.ListMeta }

@@ -13,7 +13,6 @@ import (
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/gateway/watchstream"
 )
 
@@ -53,7 +52,7 @@ func (g *gap) bytes() int64 {
 }
 
 // readGap lists the metadata of all the feed's objects, for a log that has come to a version.
-func (f *Feed) readGap(ctx context.Context, server *upstream.Server, reached uint64) (*gap, error) {
+func (f *Feed) readGap(ctx context.Context, server apiserver, reached uint64) (*gap, error) {
 	g := new(gap)
 	for query := (url.Values{"limit": {strconv.Itoa(pageObjects)}}); ; {
 		page, err := readMetadata(ctx, server, f.uri(query))
@@ -87,7 +86,7 @@ func (f *Feed) readGap(ctx context.Context, server *upstream.Server, reached uin
 	return g, err
 }
 
-func readMetadata(ctx context.Context, server *upstream.Server, uri string) (*metav1.PartialObjectMetadataList, error) {
+func readMetadata(ctx context.Context, server apiserver, uri string) (*metav1.PartialObjectMetadataList, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	response, err := server.Get(ctx, uri, metadataOnly, "identity")
@@ -115,7 +114,8 @@ func (f *Feed) crossGap(g *gap) {
 		g.from = f.gap.from
 	}
 	f.log.Skip(g.to, g.unchanged)
-	f.gap = g
+	f.gap, f.soundFloor = g, g.to
+	f.markUnknown()
 	f.edition++
 	f.trimLocked()
 }

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/gateway/watchstream"
 )
 
@@ -20,9 +19,9 @@ var errHasHistory = errors.New("the apiserver has every event")
 
 // longestHistory returns the apiserver that can go back furthest, and from which version.
 // A log that begins there can resume every watch that an apiserver could, so a new gateway serves the callers of one that has ended.
-func (f *Feed) longestHistory(ctx context.Context, servers []*upstream.Server, restarts int) (*upstream.Server, uint64, error) {
+func (f *Feed) longestHistory(ctx context.Context, servers []apiserver, restarts int) (apiserver, uint64, error) {
 	type history struct {
-		server *upstream.Server
+		server apiserver
 		from   uint64
 		err    error
 	}
@@ -44,25 +43,35 @@ func (f *Feed) longestHistory(ctx context.Context, servers []*upstream.Server, r
 	return best.server, best.from, nil
 }
 
-// historyAt asks an apiserver for the events after version 1. Its refusal names the oldest version that it has.
-// If it names none, as without a watch cache, the history begins now.
-func (f *Feed) historyAt(ctx context.Context, server *upstream.Server, restarts int) (uint64, error) {
+// oldestVersion asks an apiserver for the events after version 1. The refusal of a watch cache names the oldest version that it has.
+// Without a cache the result is 1 if it has them all, and otherwise 0.
+func (f *Feed) oldestVersion(ctx context.Context, server apiserver) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	err := f.readWatch(ctx, server, watchQuery(1, time.Second), func() {}, func(watchstream.Event, []byte) error { return errHasHistory })
-	refusal, expired := errors.AsType[expiry](err)
-	switch {
-	case err == nil, errors.Is(err, errHasHistory):
-		refusal.oldest = 1
-	case !expired:
-		return 0, err
-	}
-	if refusal.oldest > 0 && restarts == 0 {
+	if refusal, expired := errors.AsType[expiry](err); expired {
 		return refusal.oldest, nil
 	}
+	if err == nil || errors.Is(err, errHasHistory) {
+		return 1, nil
+	}
+	return 0, err
+}
+
+func (f *Feed) lacksCache(ctx context.Context, server apiserver) bool {
+	oldest, err := f.oldestVersion(ctx, server)
+	return err == nil && oldest <= 1
+}
+
+// historyAt returns where a log can begin at an apiserver. If that names no oldest version, it is now.
+func (f *Feed) historyAt(ctx context.Context, server apiserver, restarts int) (uint64, error) {
+	oldest, err := f.oldestVersion(ctx, server)
+	if err != nil || oldest > 0 && restarts == 0 {
+		return oldest, err
+	}
 	current, err := f.storeVersion(ctx, server)
-	if err != nil || refusal.oldest == 0 || refusal.oldest >= current {
+	if err != nil || oldest == 0 || oldest >= current {
 		return current, err
 	}
-	return refusal.oldest + (current-refusal.oldest)>>max(mostRestarts-restarts, 0), nil
+	return oldest + (current-oldest)>>max(mostRestarts-restarts, 0), nil
 }

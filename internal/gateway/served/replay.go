@@ -31,7 +31,7 @@ func (s *Server) WithoutReplay(read Read, rawQuery string) (_ string, ok bool) {
 func (f *Feed) versionFarAfter(read Read) (version uint64, ok bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.log == nil || !f.log.CanJoin(read.object, read.Version) {
+	if !f.takesLocked(read.Version) || !f.log.CanJoin(read.object, read.Version) {
 		return 0, false
 	}
 	return f.log.Version(), f.log.ChangesAfter(read.Version) >= leastReplay

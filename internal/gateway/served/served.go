@@ -4,7 +4,7 @@
 // Only once the apiserver has accepted it is it handed to this package, and ended there.
 //
 //	read.go      which requests can be served
-//	feed.go      one selection's log of events, which follow.go fills from the apiservers, with history.go, gap.go and proof.go
+//	feed.go      one selection's log of events, which follow.go fills from those of apiservers.go, with history.go, gap.go and proof.go
 //	snapshot.go  one list that many callers share, as snapshots.go arranges
 //	answer.go    one caller's place in those, to which sender.go gives turns as the link allows, and which gzip.go may compress
 //	change.go    word of a change to an object whose watch has yet to be accepted
@@ -39,8 +39,9 @@ type Options struct {
 // A Server has the feeds that are in use. It is safe for concurrent use.
 type Server struct {
 	Options
-	ctx    context.Context
-	sender *sender
+	ctx        context.Context
+	sender     *sender
+	healthiest func() []apiserver
 
 	logBytes, snapshotBytes atomic.Int64
 
@@ -57,7 +58,9 @@ type feedKey struct {
 
 // Start returns a server that runs until ctx ends.
 func Start(ctx context.Context, o Options) *Server {
-	return &Server{Options: o, ctx: ctx, sender: startSender(ctx, o.Link), feeds: map[feedKey]*Feed{}}
+	s := &Server{Options: o, ctx: ctx, sender: startSender(ctx, o.Link), feeds: map[feedKey]*Feed{}}
+	s.healthiest = func() []apiserver { return healthiest(o.APIServers) }
+	return s
 }
 
 // Feed returns the feed for a read that an apiserver has accepted, and starts it if need be.
@@ -110,7 +113,7 @@ func (s *Server) Stats() Stats {
 	defer s.mu.Unlock()
 	for _, f := range s.feeds {
 		switch {
-		case f.isOpen():
+		case f.isOpen() && !f.isBehind():
 			stats.Feeds++
 		case f.forbidden.Load():
 			stats.ForbiddenFeeds++

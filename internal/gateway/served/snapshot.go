@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/keyspace.git/internal/gateway/upstream"
 	"example.com/keyspace.git/internal/gateway/watchstream"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -67,7 +66,7 @@ func (s *Snapshot) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *Snapshot) readList(ctx context.Context, f *Feed, server *upstream.Server, gzip bool) error {
+func (s *Snapshot) readList(ctx context.Context, f *Feed, server apiserver, gzip bool) error {
 	acceptEncoding := "identity"
 	if gzip {
 		acceptEncoding = "gzip"
@@ -82,7 +81,7 @@ func (s *Snapshot) readList(ctx context.Context, f *Feed, server *upstream.Serve
 	return err
 }
 
-func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server *upstream.Server, gzipped bool) error {
+func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server apiserver, gzipped bool) error {
 	var objects io.Writer = s
 	endObjects := func() error { return nil }
 	if gzipped {
@@ -111,7 +110,7 @@ func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server *upstr
 		return cmp.Or(err, errCutShort)
 	}
 	// The watches go on from the feed's log, which may have been started along with this read.
-	for began := time.Now(); !f.isOpen() && time.Since(began) < askTimeout && pause.For(ctx, tickEvery/10); {
+	for began := time.Now(); !f.takes(s.version) && !f.isBehind() && time.Since(began) < briefRound && pause.For(ctx, tickEvery/10); {
 	}
 	return nil
 }

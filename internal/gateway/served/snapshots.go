@@ -3,7 +3,6 @@ package served
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -139,23 +138,22 @@ func (s *snapshots) dropLocked(snapshot *Snapshot) {
 
 // fetch tries a second apiserver if the first has fallen away.
 func (s *snapshots) fetch() (*Snapshot, error) {
-	set := s.feed.server.APIServers
-	servers := healthiest(set)
-	first := rand.N(len(servers))
-	snapshot, err := s.fetchFrom(servers[first])
+	servers := s.feed.server.healthiest()
+	first := s.feed.failed.choose(servers)
+	snapshot, err := s.fetchFrom(first)
 	_, refused := errors.AsType[*upstream.StatusError](err)
 	if err == nil || refused || errors.Is(err, errTooLarge) || errors.Is(err, errNoRoom) || len(servers) == 1 {
 		return snapshot, err
 	}
-	return s.fetchFrom(servers[(first+1)%len(servers)])
+	return s.fetchFrom(s.feed.failed.choose(without(servers, first)))
 }
 
-func (s *snapshots) fetchFrom(server *upstream.Server) (*Snapshot, error) {
+func (s *snapshots) fetchFrom(server apiserver) (*Snapshot, error) {
 	f := s.feed
 	ctx, cancel := context.WithTimeout(f.server.ctx, fetchTimeout)
 	defer cancel()
 	go func() {
-		for pause.For(ctx, tickEvery) && slices.Contains(healthiest(f.server.APIServers), server) {
+		for pause.For(ctx, tickEvery) && slices.Contains(f.server.healthiest(), server) {
 		}
 		cancel()
 	}()
