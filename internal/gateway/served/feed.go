@@ -56,7 +56,7 @@ type Feed struct {
 func startFeed(s *Server, key feedKey) *Feed {
 	f := &Feed{feedKey: key, server: s}
 	for form := range forms {
-		f.snapshots[form].feed, f.snapshots[form].form = f, form
+		f.snapshots[form] = snapshots{feed: f, form: form, fromCache: &snapshots{feed: f, form: form}}
 	}
 	f.markUnknown()
 	ctx, stop := context.WithCancel(s.ctx)

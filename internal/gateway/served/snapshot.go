@@ -22,7 +22,7 @@ var (
 	errWhole    = errors.New("the initial events have ended")
 )
 
-// A Snapshot is an apiserver's own answer to one consistent read of a feed's objects. Whoever gets one must pass it to Feed.Begin.
+// A Snapshot is an apiserver's own answer to one read of a feed's objects. Whoever gets one must pass it to Feed.Begin.
 type Snapshot struct {
 	body            []byte
 	contentEncoding string
@@ -31,6 +31,15 @@ type Snapshot struct {
 	edition         int64  // the feed's, from before the read
 	server          *Server
 	users           atomic.Int64
+	consistent      bool        // or else it is read at version 0
+	begun           atomic.Bool // to arrive
+}
+
+func (s *Snapshot) query(of url.Values) url.Values {
+	if !s.consistent {
+		of.Set("resourceVersion", "0")
+	}
+	return of
 }
 
 // bodyFor leaves out the bookmark after the objects, for a watch that begins with them only since it names no version.
@@ -49,6 +58,7 @@ func (s *Snapshot) release() {
 
 // Write adds to the body. It first counts the memory that this needs, and waits for that if earlier snapshots have it all.
 func (s *Snapshot) Write(data []byte) (int, error) {
+	s.begun.Store(true)
 	needed := int64(len(s.body) + len(data))
 	if needed > s.server.Bytes/2 {
 		return 0, errTooLarge
@@ -71,7 +81,7 @@ func (s *Snapshot) readList(ctx context.Context, f *Feed, server apiserver, gzip
 	if gzip {
 		acceptEncoding = "gzip"
 	}
-	response, err := f.get(ctx, server, url.Values{}, acceptEncoding)
+	response, err := f.get(ctx, server, s.query(url.Values{}), acceptEncoding)
 	if err != nil {
 		return err
 	}
@@ -89,7 +99,7 @@ func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server apiser
 		s.contentEncoding, objects, endObjects = "gzip", member, func() error { return forMany.end(member) }
 	}
 	query := url.Values{"watch": {"true"}, "allowWatchBookmarks": {"true"}, "sendInitialEvents": {"true"}, "resourceVersionMatch": {"NotOlderThan"}}
-	err := f.readWatch(ctx, server, query, func() {}, func(event watchstream.Event, frame []byte) error {
+	err := f.readWatch(ctx, server, s.query(query), func() {}, func(event watchstream.Event, frame []byte) error {
 		if !event.EndsInitialEvents() {
 			_, err := objects.Write(frame)
 			return err
@@ -110,7 +120,7 @@ func (s *Snapshot) readInitialEvents(ctx context.Context, f *Feed, server apiser
 		return cmp.Or(err, errCutShort)
 	}
 	// The watches go on from the feed's log, which may have been started along with this read.
-	for began := time.Now(); !f.takes(s.version) && !f.isBehind() && time.Since(began) < briefRound && pause.For(ctx, tickEvery/10); {
+	for began := time.Now(); s.consistent && !f.takes(s.version) && !f.isBehind() && time.Since(began) < briefRound && pause.For(ctx, tickEvery/10); {
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 	fetchTimeout = 30 * time.Second
 	// A snapshot is used again for this long, if nothing changes. After a failure, none is fetched for as long.
 	snapshotLife = 10 * time.Second
+	// A consistent read waits for the store. If it has brought nothing for this long, the callers of version 0 get what an apiserver's cache has.
+	storePatience = time.Second
 )
 
 // snapshots fetches those of one feed and form, one at a time. All the callers that came during one fetch share the next.
@@ -33,13 +35,20 @@ const (
 type snapshots struct {
 	feed *Feed
 	form form
+	// fromCache is for the callers that need not wait for the store. Its own is nil, and it reads at version 0.
+	fromCache *snapshots
 
-	mu       sync.Mutex
-	waiting  []func(*Snapshot)
-	fetching bool
-	latest   *Snapshot   // or nil
-	expiry   *time.Timer // of latest
-	failedAt time.Time
+	mu             sync.Mutex
+	batch, waiting []waiter // for the present fetch, and for the next
+	fetching       bool
+	latest         *Snapshot   // or nil
+	expiry         *time.Timer // of latest
+	failedAt       time.Time
+}
+
+type waiter struct {
+	take       func(*Snapshot)
+	anyVersion bool
 }
 
 // Snapshot gives take the objects for a read that an apiserver has accepted, or nil if it must be forwarded. take must not wait, and may run before Snapshot returns.
@@ -54,23 +63,27 @@ func (f *Feed) Snapshot(read Read, take func(*Snapshot)) {
 	case read.gzip:
 		s = &f.snapshots[gzippedList]
 	}
-	snapshot, waits := s.findOrAwait(read.anyVersion, take)
+	s.serve(waiter{take, read.anyVersion})
+}
+
+func (s *snapshots) serve(w waiter) {
+	snapshot, waits := s.findOrAwait(w)
 	if !waits {
-		take(snapshot)
+		w.take(snapshot)
 	}
 }
 
-func (s *snapshots) findOrAwait(anyVersion bool, take func(*Snapshot)) (found *Snapshot, waits bool) {
+func (s *snapshots) findOrAwait(w waiter) (found *Snapshot, waits bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case anyVersion && s.latest != nil && s.latest.edition != 0 && s.latest.edition == s.feed.currentEdition():
+	case w.anyVersion && s.latest != nil && s.latest.edition != 0 && s.latest.edition == s.feed.currentEdition():
 		s.latest.users.Add(1)
 		return s.latest, false
 	case time.Since(s.failedAt) < snapshotLife:
 		return nil, false
 	}
-	s.waiting = append(s.waiting, take)
+	s.waiting = append(s.waiting, w)
 	if !s.fetching {
 		s.fetching = true
 		go s.serveWaiting()
@@ -79,42 +92,61 @@ func (s *snapshots) findOrAwait(anyVersion bool, take func(*Snapshot)) (found *S
 }
 
 func (s *snapshots) serveWaiting() {
-	for batch := s.nextBatch(); len(batch) > 0; batch = s.nextBatch() {
+	for s.nextBatch() {
 		began := time.Now()
 		snapshot, err := s.fetch()
-		took := time.Since(began)
+		took, batch := time.Since(began), s.endBatch(err != nil)
 		if err != nil {
 			s.feed.server.Log.Debug("forwarding lists that the gateway could serve itself", "resource", s.feed.name, "because", err)
-			batch = append(batch, s.fail()...)
 		} else {
 			snapshot.users.Add(int64(len(batch)))
 			s.keep(snapshot)
 		}
-		for _, take := range batch {
-			take(snapshot)
+		for _, w := range batch {
+			w.take(snapshot)
 		}
 		pause.For(s.feed.server.ctx, min(took, lately)) // so that the apiserver rests, and the next batch is larger
 	}
 }
 
 // nextBatch also drops the last snapshot, whose room the next may need.
-func (s *snapshots) nextBatch() (batch []func(*Snapshot)) {
+func (s *snapshots) nextBatch() (found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	batch, s.waiting = s.waiting, nil
-	s.fetching = len(batch) > 0
+	s.batch, s.waiting = s.waiting, nil
+	s.fetching = len(s.batch) > 0
 	if s.fetching {
 		s.dropLocked(s.latest)
+	}
+	return s.fetching
+}
+
+// endBatch returns its callers, and after a failure also those who wait for the next.
+func (s *snapshots) endBatch(failed bool) (batch []waiter) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	batch, s.batch = s.batch, nil
+	if failed {
+		batch, s.waiting, s.failedAt = append(batch, s.waiting...), nil, time.Now()
 	}
 	return batch
 }
 
-// fail returns those who wait.
-func (s *snapshots) fail() (waiting []func(*Snapshot)) {
+// passToCache gives up the callers of version 0.
+func (s *snapshots) passToCache() {
+	var leaving []waiter
+	leaves := func(w waiter) bool {
+		if w.anyVersion {
+			leaving = append(leaving, w)
+		}
+		return w.anyVersion
+	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	waiting, s.waiting, s.failedAt = s.waiting, nil, time.Now()
-	return waiting
+	s.batch, s.waiting = slices.DeleteFunc(s.batch, leaves), slices.DeleteFunc(s.waiting, leaves)
+	s.mu.Unlock()
+	for _, w := range leaving {
+		s.fromCache.serve(w)
+	}
 }
 
 func (s *snapshots) keep(snapshot *Snapshot) {
@@ -152,13 +184,19 @@ func (s *snapshots) fetchFrom(server apiserver) (*Snapshot, error) {
 	f := s.feed
 	ctx, cancel := context.WithTimeout(f.server.ctx, fetchTimeout)
 	defer cancel()
+	snapshot := &Snapshot{server: f.server, consistent: s.fromCache != nil}
+	snapshot.users.Store(1)
+	if snapshot.consistent {
+		snapshot.edition = f.currentEdition()
+	}
 	go func() {
-		for pause.For(ctx, tickEvery) && slices.Contains(f.server.healthiest(), server) {
+		for began := time.Now(); pause.For(ctx, tickEvery) && slices.Contains(f.server.healthiest(), server); {
+			if snapshot.consistent && !snapshot.begun.Load() && time.Since(began) > storePatience {
+				s.passToCache()
+			}
 		}
 		cancel()
 	}()
-	snapshot := &Snapshot{server: f.server, edition: f.currentEdition()}
-	snapshot.users.Store(1)
 	var err error
 	if s.form == initialEvents || s.form == gzippedInitialEvents {
 		err = snapshot.readInitialEvents(ctx, f, server, s.form == gzippedInitialEvents)
