@@ -91,3 +91,27 @@ func TestRequestsLeaveAnApiserverWhosePodsAreLate(t *testing.T) {
 	late.lags.Store(false)
 	eventually(t, "statuses at the apiserver that has caught up", lateGetsSome)
 }
+
+func TestAWatchAtALateApiserverIsTakenOverAfterAnEvent(t *testing.T) {
+	t.Parallel()
+	store := newMockStore()
+	serve := store.apiserver()
+	first := store.put("services", "shop", "web", 10)
+	var feedMayStart atomic.Bool
+	r := before(t, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Header.Get("X-Remote-User") != "":
+			w.Header().Set("Content-Type", "application/json")
+			_, _ = w.Write([]byte(namedEvent("MODIFIED", "web", first)))
+			hang(w, r)
+		case feedMayStart.Load():
+			serve(w, r)
+		default:
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+	})
+	w := r.node().watch(allServices, firstVersion)
+	w.want(t, "MODIFIED", first)
+	feedMayStart.Store(true)
+	w.want(t, "MODIFIED", store.put("services", "shop", "web", 10))
+}

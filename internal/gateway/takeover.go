@@ -124,9 +124,12 @@ func (t *takeover) followLocked(data []byte) (rest []byte) {
 	}
 	t.initial = t.initial && !event.EndsInitialEvents()
 	t.reached = 0
-	// Among several objects only a bookmark tells: initial events come in no order, and two events can have one version.
-	if !t.initial && (event.Type == watch.Bookmark || t.read.ByName()) {
+	certain := event.Type == watch.Bookmark || t.read.ByName()
+	// Among several objects, initial events come in no order, and deletions can share a version.
+	if !t.initial && (certain || event.Type == watch.Modified || event.Type == watch.Added && t.read.Version != 0) {
 		t.reached, _ = served.VersionOf(event.ResourceVersion)
+	}
+	if certain {
 		t.feed = t.request.served.Feed(t.read, t.splitter.Encoding) // the last one may have been retired
 	}
 	return rest

@@ -31,6 +31,10 @@ Only a bookmark moves a quiet log, and one comes in each round, so a round now l
 It needs an interface that the old code lacked, so I took six parts of the fix out in turn. Five failed at once. The end after 40 s survived, since a sound apiserver always rescued the feed first, and got a case of its own.
 `TestCallersListAgainIfOnlyAStuckApiserverHasTheirVersion` has the whole gateway.
 
+**What I had wrong.** My first build passed the tester's case, on a very busy machine, but gave the log up only after 53 s, and 2 of 20 watches never became current. I found two causes that would fit, by reading.
+The other apiserver was asked only after 3 s, and had 1 s to answer before the round ended. It is now asked after 1 s, and the model's reads take time.
+And a watch that its late apiserver had given one event was taken over only at that one's next bookmark. Now any event but a deletion will do: `TestAWatchAtALateApiserverIsTakenOverAfterAnEvent`. Both tests failed before.
+
 **Cost.** A feed opens three times as many watches of its own, and makes as many reads as before. A new feed of a quiet resource needs its first bookmark, about 2 s, before it takes callers that are ahead.
 They stay at an apiserver meanwhile, and are then not gzipped. The first watch with initial events waits that long.
 

@@ -42,7 +42,8 @@ func (p *progress) safeToCut(uri string) bool {
 		return true
 	}
 	r := parse(uri)
-	return r.ofOneObject() || !(p.place.Partway() && r.ofEvents() || !p.notOnlyAdded && r.beginsWithEveryObject())
+	amongExpired, amongInitial := p.place.Partway() && r.ofEvents(), !p.notOnlyAdded && r.beginsWithEveryObject()
+	return r.ofOneObject() || !amongExpired && !amongInitial
 }
 
 // ListAgain returns a frame that ends a watch, and has its caller list again.

@@ -79,6 +79,7 @@ type modelAPIServer struct {
 	oldest, cached uint64
 	uncached       bool // it has no watch cache
 	restarts       int
+	readTakes      time.Duration
 }
 
 func (a *modelAPIServer) Ready() bool {
@@ -113,6 +114,9 @@ func (a *modelAPIServer) Ask(ctx context.Context, _, _, _ string, _ []byte, answ
 	version, err := a.await(ctx, nil)
 	if err != nil {
 		return err
+	}
+	if !pause.For(ctx, a.readTakes) {
+		return ctx.Err()
 	}
 	return json.Unmarshal(fmt.Appendf(nil, `{"metadata":{"resourceVersion":"%d"}}`, version), answer)
 }

@@ -39,7 +39,7 @@ type modelWatcher struct {
 func newWorld(ctx context.Context, t *testing.T, seed uint64, uncached bool) *world {
 	w := &world{modelStore: &modelStore{version: firstVersion}, t: t, random: rand.New(rand.NewPCG(seed, 0))}
 	for range 2 + seed%2 {
-		w.apiservers = append(w.apiservers, &modelAPIServer{modelStore: w.modelStore, oldest: firstVersion, cached: firstVersion, uncached: uncached})
+		w.apiservers = append(w.apiservers, &modelAPIServer{modelStore: w.modelStore, oldest: firstVersion, cached: firstVersion, uncached: uncached, readTakes: time.Duration(seed%3) * 900 * time.Millisecond})
 		w.soundSince = append(w.soundSince, time.Now())
 	}
 	s := &Server{Options: Options{Room: room.New(1<<30, 0), Bytes: 1 << 30, Log: slog.New(slog.DiscardHandler)}, ctx: ctx, sender: new(sender), feeds: map[feedKey]*Feed{}}
@@ -207,15 +207,16 @@ func TestAFeedIsCurrentAtAPIServersWithNoWatchCache(t *testing.T) {
 }
 
 func TestAFeedGivesUpALogThatOnlyALateAPIServerCanContinue(t *testing.T) {
-	inWorld(t, 0, false, func(w *world) {
+	inWorld(t, 2, false, func(w *world) {
 		w.run(20*time.Second, 4, func() {})
 		w.run(20*time.Second, 4, func() { w.afflict(1, dead); w.afflict(0, late) })
 		reached, _ := w.feed.version()
-		w.run(40*time.Second, 4, func() { w.afflict(1, sound) })
-		w.wantAllServed()
+		w.run(35*time.Second, 4, func() { w.afflict(1, sound) })
 		if !w.feed.Outdated(reached) || w.feed.Outdated(w.version) {
 			w.t.Error("the old log's callers would stay at the late apiserver, or new ones would list again")
 		}
+		w.run(30*time.Second, 4, func() {}) // in which the new log catches up
+		w.wantAllServed()
 	})
 }
 

@@ -43,18 +43,11 @@ func markFirst(since *atomic.Pointer[time.Time]) { since.CompareAndSwap(nil, new
 // An apiserver holds a consistent read until its cache has caught up, or for 3 s. That brings a quiet cache to the store's version, and shows a late one early.
 func (f *Feed) prove(ctx context.Context, server apiserver, others []apiserver, from uint64, alone bool) error {
 	began := time.Now()
-	goal, failure := f.testCache(ctx, server)
-	err := failure
-	if failure != nil && ctx.Err() == nil {
-		markFirst(&f.doubtedSince)
-		if len(others) > 0 {
-			goal, err = f.testCache(ctx, f.failed.choose(others))
-		}
-	}
+	goal, failure := f.readGoal(ctx, server, others)
 	switch {
 	case ctx.Err() != nil:
-		return nil
-	case err != nil:
+		return ctx.Err()
+	case goal == 0:
 		f.missedSince.Store(nil)
 	case goal < from:
 		return errWentBack
@@ -69,7 +62,27 @@ func (f *Feed) prove(ctx context.Context, server apiserver, others []apiserver, 
 		return errUnproven
 	}
 	<-ctx.Done()
-	return nil
+	return ctx.Err()
+}
+
+// readGoal returns the store's version or 0, and why the round's own apiserver could not give it. Another is asked early enough to answer within a brief round.
+func (f *Feed) readGoal(ctx context.Context, server apiserver, others []apiserver) (goal uint64, failure error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	second := make(chan uint64, 1)
+	go func() {
+		var version uint64 // which is 0 after a failure
+		if len(others) > 0 && pause.For(ctx, briefRound-askTimeout) {
+			version, _ = f.testCache(ctx, f.failed.choose(others))
+		}
+		second <- version
+	}()
+	goal, failure = f.testCache(ctx, server)
+	if failure == nil || ctx.Err() != nil {
+		return goal, failure
+	}
+	markFirst(&f.doubtedSince)
+	return <-second, failure
 }
 
 // testCache reads the store's version, and notes whether the apiserver could give it in time.
