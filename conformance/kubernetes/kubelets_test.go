@@ -98,7 +98,7 @@ func checkedReport(t *testing.T, args ...string) (report kubelets.Report) {
 		t.Errorf("%d registrations failed at first", report.Early.Repeated)
 	}
 	counts := report.Seconds.Counts()
-	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded} {
+	for _, bad := range []string{record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, record.DeadNodes, fleet.ClosedWatches, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded} {
 		if counts[bad] != 0 {
 			t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
 		}

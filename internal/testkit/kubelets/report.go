@@ -50,7 +50,7 @@ type Played struct {
 
 // forbidden has the counts that must stay at 0.
 var forbidden = []string{
-	record.DeadNodes, record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded,
+	record.DeadNodes, record.WrongAnswers, record.Undelivered, fleet.UndeliveredByStore, record.Unchecked, fleet.ClosedWatches, fleet.StaleWatches, fleet.StaleStatuses, plane.GatewaysEnded,
 }
 
 func newReport(o Played) *Report {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,11 +20,23 @@ import (
 
 // What the audit counts, if the nodes do not catch up in time. Findings say more.
 const (
-	StaleWatches  = "watches closed or out of date at the end"
+	ClosedWatches = "watches closed at the end"
+	StaleWatches  = "watches open and out of date at the end"
 	StaleStatuses = "pods with an old status at the end"
 )
 
-const ofStatuses = "pods' statuses"
+const ofStatuses, openAndBehind = "pods' statuses", "open and behind"
+
+// countedAs keeps a watch that is closed, which its node knows, apart from one that seems sound and is not.
+func (f Finding) countedAs() string {
+	switch {
+	case f.Of == ofStatuses:
+		return StaleStatuses
+	case strings.HasPrefix(f.State, openAndBehind):
+		return StaleWatches
+	}
+	return ClosedWatches
+}
 
 // A Snapshot has consistent lists of all that a crew's nodes may watch.
 type Snapshot struct {
@@ -89,9 +102,9 @@ func (i *informer) audit(s Snapshot) *lapse {
 		*a = watchAudit{passed: true}
 		return nil
 	case i.bookmarkedSince(a.since):
-		return &lapse{"open and behind, with bookmarks, at " + server, a.since}
+		return &lapse{openAndBehind + ", with bookmarks, at " + server, a.since}
 	}
-	return &lapse{"open and behind, at " + server, a.since}
+	return &lapse{openAndBehind + ", at " + server, a.since}
 }
 
 // AuditWatches must follow StopChanges.
@@ -136,11 +149,7 @@ func (f *Fleet) auditWatches(ctx context.Context, patience time.Duration, progre
 			f.recorder.Unchecked("what the nodes watch", err)
 		}
 		for _, finding := range found.Lasting {
-			if finding.Of == ofStatuses {
-				f.recorder.Count(StaleStatuses, finding.Count)
-			} else {
-				f.recorder.Count(StaleWatches, finding.Count)
-			}
+			f.recorder.Count(finding.countedAs(), finding.Count)
 		}
 		return found.Lasting
 	}

@@ -23,6 +23,9 @@ func TestTheAuditSaysHowAWatchDiffers(t *testing.T) {
 			if (l == nil) != (want == "") || l != nil && (l.state != want || l.since.After(began.Add(time.Second))) {
 				t.Errorf("at version %d the audit finds %+v, want %q since the first look", version, l, want)
 			}
+			if l != nil && (Finding{State: l.state}.countedAs() == StaleWatches) != i.closedSince().IsZero() {
+				t.Errorf("a watch that is %q is counted among the %s", l.state, Finding{State: l.state}.countedAs())
+			}
 			time.Sleep(time.Second)
 		}
 		look(21, "never listed, not refused")
