@@ -48,17 +48,19 @@ func (r *request) proceedByCost() {
 func (r *request) awaitReadsTurn(flow uint64, shape listgate.Shape, form listgate.Form, next func()) {
 	turn := r.turn
 	request := listgate.Request{Resource: r.Resource, Shape: shape, Flow: flow, Account: r.caller.Account(), Form: form}
-	waits := r.lists.Enter(r.ctx, request, func(read *listgate.Read) {
+	verdict := func(read *listgate.Read) {
 		if r.read = read; read == nil {
 			turn.Leave(false)
 			r.refuse(shed, apicall.Shed())
 		} else {
 			next()
 		}
-	})
-	if waits {
-		turn.Leave(false) // since a seat is for what an apiserver works on
 	}
+	go func() { // since this may be a poll loop
+		if waits := r.lists.Enter(r.ctx, request, verdict); waits {
+			turn.Leave(false) // since a seat is for what an apiserver works on
+		}
+	}()
 }
 
 func asksForHealth(path string) bool {

@@ -3,10 +3,11 @@
 // It learns what each shape of read costs from the answers. A read weighs some units by that, and a gateway has so many units under way in each pool.
 // Each resource has a pool for gets, one for narrow lists and one for the rest, so that neither wide reads nor a shard that is down hold up others. One flow, such as a service account
 // on every node, gets half of a pool at most, and the flows that wait take turns. Its gets also have a rate.
-// What cannot wait is refused before it has cost an apiserver anything.
+// What cannot wait is refused before it has cost an apiserver anything. No step walks all flows, since there can be one for each pod.
 package listgate
 
 import (
+	"container/heap"
 	"container/list"
 	"context"
 	"sync"
@@ -38,39 +39,12 @@ type Gate struct {
 	paces paces
 	pools map[poolName]*pool // that have a read waiting or under way
 	turns uint64             // given so far
+	flows uint64             // that have come so far
 	stats Stats
 }
 
 // Stats describes a gate's reads at one moment.
 type Stats struct{ Waiting, UnderWay int }
-
-type poolName struct {
-	resource     string
-	gets, narrow bool
-}
-
-type pool struct {
-	units int // under way
-	flows map[uint64]*flow
-}
-
-type flow struct {
-	units    int
-	waiting  list.List // of *waiter
-	lastTurn uint64
-	accounts map[uint64]use // that have any
-}
-
-type use struct{ units, waiting int }
-
-func (f *flow) count(read *Read, units, waiting int) {
-	u := f.accounts[read.Account]
-	u = use{u.units + units, u.waiting + waiting}
-	f.units, f.accounts[read.Account] = f.units+units, u
-	if u == (use{}) {
-		delete(f.accounts, read.Account)
-	}
-}
 
 type waiter struct {
 	*Read
@@ -101,7 +75,7 @@ func (g *Gate) Stats() Stats {
 	return g.stats
 }
 
-// Enter never waits. verdict gets the read when it may be sent, or nil if it is refused or ctx ends first. verdict must not wait either.
+// Enter waits for no turn, but may wait for a crowd that enters too, so no poll loop may call it. verdict gets the read when it may be sent, or nil if it is refused or ctx ends first. verdict must not wait.
 // If it has not been called by the time Enter returns, Enter reports that the read waits.
 func (g *Gate) Enter(ctx context.Context, request Request, verdict func(*Read)) (waits bool) {
 	read := &Read{gate: g, Request: request}
@@ -121,6 +95,7 @@ func (g *Gate) admitOrQueue(ctx context.Context, read *Read, verdict func(*Read)
 	units := g.costs.units(now, read.Shape)
 	read.pool = poolName{read.Resource, read.Shape.get, read.Shape.get || units < wideUnits}
 	p, f := g.flowOf(read)
+	defer p.changed(f)
 	_, ahead := g.next(now, p)
 	switch {
 	case ahead == nil && g.firstOf(now, f) == nil && g.accountHasRoom(f, read, units) && f.units+units <= g.units/2 && p.units+units <= g.units:
@@ -151,6 +126,7 @@ func (g *Gate) withdraw(w *waiter, place *list.Element, p *pool, f *flow) {
 	defer g.mu.Unlock()
 	if w.stopWaiting != nil { // otherwise advance has taken it out
 		g.dequeue(f, place)
+		p.changed(f)
 		g.advance(time.Now(), w.pool, p)
 	}
 }
@@ -162,7 +138,8 @@ func (g *Gate) flowOf(read *Read) (*pool, *flow) {
 		g.pools[read.pool] = p
 	}
 	if p.flows[read.Flow] == nil {
-		p.flows[read.Flow] = &flow{accounts: map[uint64]use{}}
+		g.flows++
+		p.flows[read.Flow] = &flow{id: read.Flow, accounts: map[uint64]use{}, came: g.flows, place: -1}
 	}
 	return p, p.flows[read.Flow]
 }
@@ -199,17 +176,17 @@ func (g *Gate) firstOf(now time.Time, f *flow) *list.Element {
 }
 
 // next returns the flow whose last turn was longest ago, of those that only wait for other flows, and its read's place. That goes first, so narrower ones cannot starve it.
-func (g *Gate) next(now time.Time, p *pool) (next *flow, place *list.Element) {
-	for _, f := range p.flows {
-		first := g.firstOf(now, f)
-		if first != nil && f.units+g.costs.units(now, first.Value.(*waiter).Shape) <= g.units/2 && (next == nil || f.lastTurn < next.lastTurn) {
-			next, place = f, first
+func (g *Gate) next(now time.Time, p *pool) (*flow, *list.Element) {
+	for ; len(p.line) > 0; heap.Pop(&p.line) {
+		f := p.line[0]
+		if first := g.firstOf(now, f); first != nil && f.units+g.costs.units(now, first.Value.(*waiter).Shape) <= g.units/2 {
+			return f, first
 		}
 	}
-	return next, place
+	return nil, nil
 }
 
-// advance begins the reads that there is room for, and forgets what is idle.
+// advance begins the reads that there is room for, and forgets a pool that is idle.
 func (g *Gate) advance(now time.Time, name poolName, p *pool) {
 	for f, place := g.next(now, p); f != nil; f, place = g.next(now, p) {
 		w := place.Value.(*waiter)
@@ -223,20 +200,28 @@ func (g *Gate) advance(now time.Time, name poolName, p *pool) {
 			go w.verdict(w.Read)
 		}
 		w.stopWaiting = nil
-	}
-	for id, f := range p.flows {
-		if f.units == 0 && f.waiting.Len() == 0 {
-			delete(p.flows, id)
-		}
+		p.changed(f)
 	}
 	if len(p.flows) == 0 {
 		delete(g.pools, name)
 	}
 }
 
+// end never waits, since poll loops call it.
 func (g *Gate) end(read *Read, took cost, succeeded, whole bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	if g.mu.TryLock() {
+		defer g.mu.Unlock()
+		g.endLocked(read, took, succeeded, whole)
+		return
+	}
+	go func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.endLocked(read, took, succeeded, whole)
+	}()
+}
+
+func (g *Gate) endLocked(read *Read, took cost, succeeded, whole bool) {
 	if succeeded {
 		g.costs.learn(read.Shape, took, whole)
 	}
@@ -246,7 +231,7 @@ func (g *Gate) end(read *Read, took cost, succeeded, whole bool) {
 		keptFor = g.paces.charge(took.at, read, g.lanes.count)
 	}
 	if keptFor <= 0 {
-		g.freeUnits(took.at, read)
+		g.freeUnits(time.Now(), read)
 		return
 	}
 	time.AfterFunc(keptFor, func() {
@@ -263,5 +248,6 @@ func (g *Gate) freeUnits(now time.Time, read *Read) {
 		g.lanes.give(read.lane, read.units)
 	}
 	f.count(read, -read.units, 0)
+	p.changed(f)
 	g.advance(now, read.pool, p)
 }

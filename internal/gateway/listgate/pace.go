@@ -1,9 +1,6 @@
 package listgate
 
-import (
-	"maps"
-	"time"
-)
+import "time"
 
 const (
 	// A small get takes about a millisecond of an apiserver's CPU, so this many a second keep one of its cores busy.
@@ -18,17 +15,22 @@ const (
 // their turns in the pool, and reach the apiservers evenly. paces is not safe for concurrent use.
 type paces struct {
 	paidUntil map[uint64]time.Time // by flow: when its gets so far would have ended, at its rate
-	swept     time.Time
+	// earlier was paidUntil until the last sweep. It is dropped whole once all its times have passed, so that no step walks all flows.
+	earlier           map[uint64]time.Time
+	latest, nextSweep time.Time
 }
 
 // charge counts a get that has ended, and returns how much longer it must keep its units.
 func (p *paces) charge(now time.Time, read *Read, apiservers int) time.Duration {
-	if now.Sub(p.swept) > burstTime {
-		p.swept = now
-		maps.DeleteFunc(p.paidUntil, func(_ uint64, until time.Time) bool { return until.Before(now) })
+	if now.After(p.nextSweep) {
+		p.earlier, p.paidUntil = p.paidUntil, map[uint64]time.Time{}
+		p.nextSweep = now.Add(max(p.latest.Sub(now), burstTime))
 	}
 	cost := time.Second * time.Duration(read.units) / time.Duration(getUnits*getsPerAPIServer*apiservers)
-	ahead := max(p.paidUntil[read.Flow].Sub(now), 0) + cost
+	ahead := max(p.paidUntil[read.Flow].Sub(now), p.earlier[read.Flow].Sub(now), 0) + cost
 	p.paidUntil[read.Flow] = now.Add(ahead)
+	if ahead > p.latest.Sub(now) {
+		p.latest = now.Add(ahead)
+	}
 	return ahead - burstTime
 }
