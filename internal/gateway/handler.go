@@ -72,7 +72,7 @@ type handler struct {
 
 func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	return &handler{
-		apiservers: apiservers, callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
+		apiservers: apiservers, callers: identity.NewCallers(apiservers.GroupsOf), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), statuses: gate.New(statusPolicy), arrivals: gate.NewRanked(arrivalPolicy), others: gate.New(otherPolicy),
 		usage: usage.NewLedger(), link: linkqueue.New(), log: log,
 		nodes: newNodeWindows(len(apiservers.Servers())), lists: listgate.New(), podTurns: podstatus.NewTurns(time.Now()), watches: new(watches), metrics: newMetrics(), proxyLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),

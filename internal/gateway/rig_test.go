@@ -146,7 +146,7 @@ func before(t testing.TB, serve http.HandlerFunc) *rig {
 // An apiserver answers the gateway's own questions, and leaves the rest to a test.
 type apiserver struct {
 	*httptest.Server
-	served, connections                 atomic.Int64
+	served, connections, tokenReviews   atomic.Int64
 	unready, lacksStore, ignoresProxies atomic.Bool
 	lacksKMS, lags                      atomic.Bool
 	frozen                              sync.RWMutex
@@ -176,6 +176,11 @@ func (r *rig) apiserver(serve http.HandlerFunc) *apiserver {
 			var review authentication.SelfSubjectReview
 			if review.Status.UserInfo.Username = certificateName(r); !a.ignoresProxies.Load() {
 				review.Status.UserInfo = authentication.UserInfo{Username: r.Header.Get("X-Remote-User"), Groups: r.Header["X-Remote-Group"]}
+			}
+			if token := r.Header.Get("Authorization"); token != "" {
+				if a.tokenReviews.Add(1); strings.HasPrefix(token, "Bearer node") {
+					review.Status.UserInfo.Groups = []string{"system:nodes"}
+				}
 			}
 			_ = json.NewEncoder(w).Encode(review)
 		case strings.HasSuffix(path, "/extension-apiserver-authentication"):
