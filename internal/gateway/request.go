@@ -63,7 +63,7 @@ func (r *request) sort(h *handler, peer *front.Peer, method, path, query, author
 
 func (r *request) identify(authorization string) {
 	if r.caller = r.callers.Of(r.peer.User, authorization); r.caller.Known {
-		r.peer.Known(r.caller.ID)
+		r.peer.Known(r.caller)
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/poll"
@@ -29,8 +31,8 @@ const (
 	headerTimeout   = 30 * time.Second
 	mostHeaderBytes = 64 << 10
 	acceptRest      = 50 * time.Millisecond
-	// Handshakes are a crowd when they have over one in so many of the connections.
-	crowdPart = 16
+	// One in so many of the connections is kept for those whose callers are not known yet, since any of them may be a node's.
+	doorPart = 16
 	// unsentBytes bounds the events and lists that wait in a node's socket, before the answer to its Lease.
 	unsentBytes = 32 << 10
 
@@ -57,6 +59,7 @@ type Server struct {
 	listener  net.Listener
 	places    *greeting.Places
 	strangers strangers
+	holders   holders
 	tls       *tls.Config
 	http      *http.Server // for HTTP/1.1
 	secured   *handoff
@@ -65,7 +68,7 @@ type Server struct {
 
 	peers       sync.Map // a set of *Peer
 	connections atomic.Int64
-	greeting    atomic.Int64 // those of them whose handshakes are not over
+	crowdedLog  rate.Sometimes
 }
 
 // Serve takes connections from a TCP listener until Shutdown, and keeps its loops until ctx ends.
@@ -77,6 +80,8 @@ func Serve(ctx context.Context, listener net.Listener, o Options) (*Server, erro
 		return nil, err
 	}
 	s := &Server{Options: o, Loops: loops, listener: listener, places: greeting.NewPlaces(max(half, runtime.GOMAXPROCS(0)*3/4)), secured: newHandoff(listener.Addr())}
+	s.holders.most, s.holders.flows = o.MostConnections-o.MostConnections/doorPart, map[uint64]*flow{}
+	s.crowdedLog.Interval = time.Minute
 	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		NextProtos:                  []string{"h2", "http/1.1"},
@@ -109,7 +114,6 @@ func (s *Server) accept() {
 			_ = conn.Close() // nothing was written
 		default:
 			s.connections.Add(1)
-			s.greeting.Add(1)
 			go s.greet(conn)
 		}
 	}
@@ -117,9 +121,10 @@ func (s *Server) accept() {
 
 // makeRoom waits while a crowd's handshakes take the places, since those soon end. The rest of the crowd then waits in the kernel.
 // A node whose dials were closed would make all 50 again each second. See journal/reconnecting-nodes.md.
+// It gives up only if reserved connections have overflowed the holders' part.
 func (s *Server) makeRoom() (hasRoom bool) {
 	for s.connections.Load() >= int64(s.MostConnections) && !s.strangers.dropOldest() && !s.places.DropOldest() {
-		if s.greeting.Load() <= int64(s.MostConnections/crowdPart) || !pause.For(s.leaving, time.Millisecond) {
+		if s.holders.held.Load() > int64(s.holders.most) || !pause.For(s.leaving, time.Millisecond) {
 			return false
 		}
 	}
@@ -127,7 +132,7 @@ func (s *Server) makeRoom() (hasRoom bool) {
 }
 
 func (s *Server) greet(tcp net.Conn) {
-	peer := &Peer{Since: time.Now(), strangers: &s.strangers}
+	peer := &Peer{Since: time.Now(), server: s}
 	peer.IP, _, _ = net.SplitHostPort(tcp.RemoteAddr().String()) // which is TCP's
 	peer.Leaving, peer.sendAway = context.WithCancel(s.leaving)
 	peer.socket = &socket{Socket: poll.Socket{Conn: tcp}, peer: peer, closed: sync.OnceFunc(func() {
@@ -137,12 +142,11 @@ func (s *Server) greet(tcp net.Conn) {
 		peer.sendAway()
 		s.peers.Delete(peer)
 		s.strangers.remove(peer)
+		s.holders.remove(peer)
 		s.connections.Add(-1)
 	})}
 	conn := tls.Server(peer.socket, s.tls)
-	err := s.identify(peer, conn)
-	s.greeting.Add(-1)
-	if err != nil {
+	if err := s.identify(peer, conn); err != nil {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this
 		return
 	}

@@ -29,11 +29,13 @@ type Peer struct {
 
 	sendAway  context.CancelFunc
 	account   atomic.Uint64 // of a known caller on it, or 0
+	ofNode    atomic.Bool   // it is counted as a node's
 	speaksTwo bool
 	unused    atomic.Bool // it speaks HTTP/2, and has sent no request yet
 	socket    *socket
-	strangers *strangers
-	place     atomic.Pointer[list.Element] // among those, or nil
+	server    *Server
+	place     atomic.Pointer[list.Element] // among the strangers, or nil
+	holding   holding
 	rhythm    rhythm
 	chain     []*x509.Certificate
 	checked   *identity.Credentials // what chain was last checked against
@@ -43,6 +45,28 @@ type peerKey struct{}
 
 // PeerOf returns the peer of a request, given its context.
 func PeerOf(ctx context.Context) *Peer { return ctx.Value(peerKey{}).(*Peer) }
+
+// Known says that the peer has sent a request of a known caller. The connection counts against the first of those, or the first node.
+func (p *Peer) Known(caller identity.Caller) {
+	s := p.server
+	if s == nil { // it has no connection
+		return
+	}
+	s.strangers.remove(p)
+	first := p.account.Load() == 0 && p.account.CompareAndSwap(0, caller.ID)
+	firstNode := caller.Node && !p.ofNode.Load() && !p.ofNode.Swap(true)
+	if !first && !firstNode {
+		return
+	}
+	if loser := s.holders.add(p, caller); loser != nil {
+		go func() { // since this may be a poll loop
+			loser.hangUp()
+			s.crowdedLog.Do(func() {
+				s.Log.Warn("connections are at their limit, so the user that holds most loses some", "address", loser.IP)
+			})
+		}()
+	}
+}
 
 // Account returns the ID of the first known caller on the connection, or 0.
 func (p *Peer) Account() uint64 { return p.account.Load() }

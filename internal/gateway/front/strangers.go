@@ -48,11 +48,3 @@ func (s *strangers) dropOldest() bool {
 	peer.hangUp()
 	return true
 }
-
-// Known says that the peer has shown the good certificate or token of an account.
-func (p *Peer) Known(account uint64) {
-	if p.account.Load() == 0 {
-		p.account.Store(account)
-	}
-	p.strangers.remove(p)
-}

@@ -1,0 +1,119 @@
+package front
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+
+	"example.com/keyspace.git/internal/gateway/identity"
+)
+
+// holders shares the connections of known callers by who asks. It is safe for concurrent use.
+//
+// Each node, and each user with a certificate, has one connection in reserve. The others count against the caller's flow. When there are
+// too many, the flow that holds most loses one, from its account that holds most. See journal/bugs/one-pod-takes-every-connection.md.
+type holders struct {
+	most int
+	held atomic.Int64
+
+	mu      sync.Mutex
+	flows   map[uint64]*flow
+	ranking ranking[*flow]
+}
+
+type flow struct {
+	rank
+	id       uint64
+	accounts map[uint64]*account
+	ranking  ranking[*account]
+}
+
+type account struct {
+	rank
+	id       uint64
+	flow     *flow
+	node     bool
+	reserved int
+	peers    list.List // of *Peer, the oldest first
+}
+
+// A holding is a peer's part in holders, whose lock guards it.
+type holding struct {
+	account *account // or nil
+	place   *list.Element
+	over    bool // its connection has ended, or must
+}
+
+// add counts a peer as the caller's, and no longer as any other's. It returns the peer that must give way, or nil.
+func (h *holders) add(p *Peer, caller identity.Caller) (loser *Peer) {
+	flowID := caller.Flow()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if p.holding.over {
+		return nil
+	}
+	h.releaseLocked(p)
+	f := h.flows[flowID]
+	if f == nil {
+		f = &flow{id: flowID, accounts: map[uint64]*account{}}
+		h.flows[flowID] = f
+	}
+	a := f.accounts[caller.Account()]
+	if a == nil {
+		a = &account{id: caller.Account(), flow: f, node: caller.Node}
+		if caller.Node || caller.User != nil {
+			a.reserved = 1
+		}
+		f.accounts[a.id] = a
+	}
+	p.holding = holding{account: a, place: a.peers.PushBack(p)}
+	h.recountLocked(a)
+	if h.held.Add(1) <= int64(h.most) {
+		return nil
+	}
+	if f, ok := h.ranking.highest(); ok {
+		a, _ = f.ranking.highest()
+		loser = a.leastNeeded()
+		h.releaseLocked(loser)
+		loser.holding.over = true
+	}
+	return loser
+}
+
+// leastNeeded is mostly the newest, so that those who lose do not take each other's places in turn.
+// But a node's older connection may be one that it has left, and must not keep its new one out.
+func (a *account) leastNeeded() *Peer {
+	if oldest := a.peers.Front().Value.(*Peer); a.node && !oldest.renewing() {
+		return oldest
+	}
+	return a.peers.Back().Value.(*Peer)
+}
+
+func (h *holders) remove(p *Peer) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.releaseLocked(p)
+	p.holding.over = true
+}
+
+func (h *holders) releaseLocked(p *Peer) {
+	a := p.holding.account
+	if a == nil {
+		return
+	}
+	a.peers.Remove(p.holding.place)
+	p.holding.account = nil
+	h.held.Add(-1)
+	if h.recountLocked(a); a.peers.Len() == 0 {
+		delete(a.flow.accounts, a.id)
+	}
+	if len(a.flow.accounts) == 0 {
+		delete(h.flows, a.flow.id)
+	}
+}
+
+func (h *holders) recountLocked(a *account) {
+	f, count := a.flow, max(a.peers.Len()-a.reserved, 0)
+	h.ranking.set(f, &f.rank, f.count+count-a.count)
+	f.ranking.set(a, &a.rank, count)
+}
