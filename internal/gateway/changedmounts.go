@@ -54,7 +54,7 @@ func (m *waitingMount) tryEarly(seat *gate.Turn) {
 		return
 	}
 	time.AfterFunc(longestSeat, func() { seat.Leave(true) })
-	m.seat, m.trial = seat, &upstream.Relay{Head: f.head, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: m}
+	m.seat, m.trial = seat, &upstream.Relay{Head: f.head, Kind: f.Kind, Caller: f.caller, Address: f.peer.Addresses(), Receiver: m}
 	f.apiservers.Start(m.trial)
 }
 

@@ -6,12 +6,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	utilnet "k8s.io/apimachinery/pkg/util/net"
-
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/room"
 )
 
@@ -45,7 +46,8 @@ func keepUnchanged(r *httputil.ProxyRequest) {
 			r.Out.Header[name] = values
 		}
 	}
-	utilnet.AppendForwardedForHeader(r.Out)
+	addresses := slices.Concat(r.Out.Header["X-Forwarded-For"], []string{front.PeerOf(r.In.Context()).Addresses()})
+	r.Out.Header.Set("X-Forwarded-For", strings.Join(addresses, ", "))
 }
 
 // RoundTrip is for the ReverseProxy.

@@ -144,7 +144,7 @@ func (f *framed) Released() {
 }
 
 func (f *framed) forward() {
-	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.IP, Receiver: f, Server: f.preferredServer()}
+	relay := &upstream.Relay{Head: f.head, Body: f.body, Kind: f.Kind, Caller: f.caller, Address: f.peer.Addresses(), Receiver: f, Server: f.preferredServer()}
 	relay.OwnPods = f.Kind == apicall.Watch && f.OfPods && f.caller.Node
 	f.prepareToServe(relay)
 	if f.unread != nil {

@@ -80,7 +80,7 @@ func (r *request) registers() bool { return r.method == http.MethodPost && r.pat
 // consider takes what matters of the headers, and finds whether the request may be written directly.
 func (r *request) consider(fields []h2.Field) {
 	r.accept = h2.Value(fields, "accept")
-	r.write, r.writable = r.direct.Takes(r.caller, r.method, auditlog.Origin{Received: r.began, IP: r.peer.IP, Path: r.path, Query: r.query}, fields)
+	r.write, r.writable = r.direct.Takes(r.caller, r.method, auditlog.Origin{Received: r.began, IP: r.peer.IP, Behind: r.peer.Behind, Path: r.path, Query: r.query}, fields)
 }
 
 // gate returns where the request needs a seat for its next step, or nil. That of a request which arrives is in joinArrivals.

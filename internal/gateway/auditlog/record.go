@@ -27,6 +27,7 @@ const (
 type Origin struct {
 	Received    time.Time
 	IP          string // of the connection
+	Behind      string // the caller's address, if a load balancer has stated it
 	Path, Query string
 	// These are headers.
 	UserAgent, ForwardedFor, RealIP string
@@ -97,6 +98,9 @@ func userInfoOf(u user.Info) authentication.UserInfo {
 }
 
 func (o Origin) sourceIPs() (addresses []string) {
+	if o.Behind != "" {
+		o.ForwardedFor += "," + o.Behind // SourceIPs skips an empty part
+	}
 	if o.ForwardedFor == "" && o.RealIP == "" {
 		return []string{o.IP}
 	}

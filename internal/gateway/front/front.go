@@ -145,6 +145,7 @@ func (s *Server) greet(tcp net.Conn) {
 		s.holders.remove(peer)
 		s.connections.Add(-1)
 	})}
+	peer.socket.opening = opening{from: &peer.socket.Socket, peer: peer}
 	conn := tls.Server(peer.socket, s.tls)
 	if err := s.identify(peer, conn); err != nil {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this

@@ -18,7 +18,8 @@ type Peer struct {
 	User  *identity.User
 	Fault error
 	Since time.Time
-	IP    string
+	// IP is the connection's. Behind is the caller's, if a load balancer has stated that. Anybody can state one, as anybody can send X-Forwarded-For, so it never replaces IP.
+	IP, Behind string
 	// Introducing says which of its requests wait for a token to be judged, with no room of their own.
 	Introducing struct{ Lease, Other atomic.Bool }
 	// Leaving ends when it is sent away, or its connection ends. Watches counts those that it has open.
@@ -62,7 +63,7 @@ func (p *Peer) Known(caller identity.Caller) {
 		go func() { // since this may be a poll loop
 			loser.hangUp()
 			s.crowdedLog.Do(func() {
-				s.Log.Warn("connections are at their limit, so the user that holds most loses some", "address", loser.IP)
+				s.Log.Warn("connections are at their limit, so the user that holds most loses some", "address", loser.Addresses())
 			})
 		}()
 	}
@@ -70,6 +71,14 @@ func (p *Peer) Known(caller identity.Caller) {
 
 // Account returns the ID of the first known caller on the connection, or 0.
 func (p *Peer) Account() uint64 { return p.account.Load() }
+
+// Addresses returns those that the gateway adds to X-Forwarded-For.
+func (p *Peer) Addresses() string {
+	if p.Behind == "" {
+		return p.IP
+	}
+	return p.Behind + ", " + p.IP
+}
 
 // Socket returns that of the connection.
 func (p *Peer) Socket() *poll.Socket { return &p.socket.Socket }
@@ -85,13 +94,14 @@ type socket struct {
 	peer     *Peer
 	closed   func()
 	greeting *greeting.Greeting // until the handshake is done
+	opening  opening
 }
 
 func (s *socket) Read(p []byte) (int, error) {
 	if s.greeting == nil {
 		return s.Socket.Read(p)
 	}
-	return s.greeting.Read(&s.Socket, p)
+	return s.greeting.Read(&s.opening, p)
 }
 
 func (s *socket) Write(p []byte) (int, error) {
