@@ -15,7 +15,7 @@ Five known issues came from trying to know it all the same. Each fix added memor
 
 - A keep-alive that meets a mark, or a lost part, is refused. It then marks the home too. Otherwise a client that retries for ever would keep the home's keys for ever, since the home renews before the parts do.
 - A put still makes a lost part again. The home marks the lease as it lists the replacement.
-- Lock and Campaign read the mark in the lock's shard just before they win. That costs one linearizable read for each win. The home is not asked: only a recovery of the lock's own shard can lose or reorder its keys, and a lock should not need the default shard.
+- Lock and Campaign read the mark in the lock's shard just before they win. That costs one linearizable read for each win. The home was not asked, which [was wrong](vouching-for-a-lease.md).
 - Holders no longer remember expired parts, and routers no longer date listings. The state keeps both for logs of version 10.
 - If version 10 ran the recovery and the search for parts is still to come, that search marks the lease.
 
@@ -30,7 +30,7 @@ Five known issues came from trying to know it all the same. Each fix added memor
 
 **Cost.** Clients of locks and sessions lose them within one TTL of a restore or recovery, and take them again. kube-apiserver sends no keep-alive, and notices nothing.
 
-**What stays, as part of the accepted loss.** A stripe's last writes can get later revisions. Until the waiter's lease runs out, Leader and Observe can name it, and clientv3's own election, which compares revisions in the client, can let it win.
+**What stays, as part of the accepted loss.** A stripe's last writes can get later revisions. Until the waiter's lease runs out, clientv3's own election, which compares revisions in the client, can let it win.
 A client with a new lease wins a lock whose holder's key was lost.
 
 **Tests.** `leaseparts` plays six kinds of loss, each with and without a put before the keep-alive, and its seeded test now fails if any keep-alive is confirmed after a recovery of a shard with one of the lease's keys.

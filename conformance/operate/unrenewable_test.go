@@ -2,10 +2,13 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
@@ -113,6 +116,94 @@ func TestALeaseFromBeforeARecoveryWinsNoLock(t *testing.T) {
 			check(t, c.grant(patient(t), later))
 			check(t, lock(patient(t), later))
 		})
+	}
+}
+
+func (c chosenLeases) lock(name string, id clientv3.LeaseID) error {
+	_, err := v3lockpb.NewLockClient(c.client.ActiveConnection()).Lock(patient(c.t), &v3lockpb.LockRequest{Name: []byte(name), Lease: int64(id)})
+	return err
+}
+
+// The lock's shard gets its part of the lease only after the restore.
+func TestALeaseFromBeforeARestoreWinsNoLockAndLeadsNoElection(t *testing.T) {
+	const config = "shards: [{name: app, prefixes: [/app/], replicas: 1}, {name: default, replicas: 1}]"
+	const waiter, candidate, later = 1, 2, 3
+	c := startChosenLeases(t, config)
+	check(t, c.grant(patient(t), waiter))
+	check(t, c.grant(patient(t), candidate))
+	c.putKey("/app/election/first", candidate)
+	c = c.restored(config)
+	check(t, c.grant(patient(t), later))
+	if err := c.lock("/app/lock", waiter); !isUnrenewable(err) {
+		t.Errorf("a Lock with the old lease gave %v", err)
+	}
+	check(t, c.hasKeys("/app/lock/", 0))
+	check(t, c.lock("/app/lock", later))
+
+	elections, election := v3electionpb.NewElectionClient(c.client.ActiveConnection()), &v3electionpb.LeaderRequest{Name: []byte("/app/election")}
+	expectLeader := func(want string, wantCode codes.Code) {
+		t.Helper()
+		observing, err := elections.Observe(patient(t), election)
+		check(t, err)
+		for _, ask := range []func() (*v3electionpb.LeaderResponse, error){
+			observing.Recv, func() (*v3electionpb.LeaderResponse, error) { return elections.Leader(patient(t), election) },
+		} {
+			if named, err := ask(); string(named.GetKv().GetKey()) != want || status.Code(err) != wantCode {
+				t.Errorf("the leader is %v: %v", named, err)
+			}
+		}
+	}
+	c.putKey("/app/election/second", later)
+	expectLeader("", codes.FailedPrecondition)
+	check(t, c.revoke(patient(t), candidate))
+	expectLeader("/app/election/second", codes.OK)
+}
+
+// The new shard has had no loss of its own, and no keep-alive has told the home of the old one's.
+func TestALeaseFromBeforeARecoveryWinsNoLockAfterASplit(t *testing.T) {
+	const waiter = 1
+	c := startChosenLeases(t, "shards: [{name: app, prefixes: [/app/]}, {name: default, replicas: 1}]")
+	check(t, c.grant(patient(t), waiter))
+	c.putKey("/app/s/other", waiter)
+	c.leaveBehind("app")
+	check(t, c.lock("/app/s/lock", 0))
+	c.recoverFromBehind("app")
+	c.Restart("app-1")
+	c.WaitReady()
+	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
+	if err := c.lock("/app/s/lock", waiter); !isUnrenewable(err) {
+		t.Errorf("a Lock with the old lease gave %v", err)
+	}
+}
+
+// startWithLostLease has a key whose lease the default shard has lost.
+func startWithLostLease(t *testing.T, lost clientv3.LeaseID) chosenLeases {
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
+	c.leaveBehind("default")
+	list(t, c.client, "/in/default") // the router knows the leader
+	check(t, c.grant(patient(t), lost))
+	check(t, c.put(patient(t), "old", lost))
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default")
+	return c
+}
+
+func TestARevokeEndsTheKeysOfALeaseThatItsHomeHasLost(t *testing.T) {
+	const lost = 1
+	c := startWithLostLease(t, lost)
+	if err := c.revoke(patient(t), lost); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("the Revoke gave %v", err)
+	}
+	c.expectKeys("old", lost, 0)
+}
+
+func TestAnExportKeepsTheKeysOfALeaseThatItsHomeHasLost(t *testing.T) {
+	const lost = 1
+	c := startWithLostLease(t, lost)
+	file := filepath.Join(t.TempDir(), "etcd.db")
+	run(t, c.Cluster, "export", "--snapshot", file, "--cut-over", "--dir", c.Dir)
+	if kvs := list(t, c.Dial(nil, c.RestoreEtcd(file)), leaseKey).Kvs; len(kvs) != 1 || kvs[0].Lease == 0 || kvs[0].Lease == lost {
+		t.Errorf("the etcd has %v", kvs)
 	}
 }
 

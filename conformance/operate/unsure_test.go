@@ -96,8 +96,10 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	if kvs[0].ModRevision <= seen.Header.Revision {
 		t.Errorf("%v has a mod_revision that clients have seen", kvs[0])
 	}
-	if !strings.Contains(said, fmt.Sprintf("from %d to %[1]d are in doubt", kvs[0].ModRevision)) {
-		t.Errorf("%v passes for settled:\n%s", kvs[0], said)
+	for _, said := range []string{said, run(t, c, "recover", "--shard", "default", "--dir", c.Dir)} { // the first may have been killed
+		if !strings.Contains(said, fmt.Sprintf("from %d to %[1]d are in doubt", kvs[0].ModRevision)) {
+			t.Errorf("%v passes for settled:\n%s", kvs[0], said)
+		}
 	}
 	if kvs[0].CreateRevision != seen.Header.Revision {
 		t.Fatalf("%v lacks the lost key's create_revision, %d", kvs[0], seen.Header.Revision)
@@ -116,4 +118,13 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	expectRefusal("in restored stripes", chosenLeases{c, t, client}.restored("shards: [{name: default, stripes: 2, replicas: 1}]").client)
 	run(t, c, "split", "/k/", "moved", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
 	expectRefusal("after a split", c.Client(""))
+
+	exporting := []string{"export", "--snapshot", filepath.Join(t.TempDir(), "etcd.db"), "--cut-over", "--dir", c.Dir}
+	if said, err := c.Run(exporting...); err == nil || !strings.Contains(said, `"/k/1" with the same create_revision`) || strings.Contains(said, "Fencing") {
+		t.Fatalf("an export, after which no compare would be refused, gave %v:\n%s", err, said)
+	}
+	_, err = c.Client("").Delete(patient(t), "/k/1")
+	check(t, err)
+	put(t, c.Client(""), "/k/1", "again")
+	run(t, c, exporting...)
 }

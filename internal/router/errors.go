@@ -43,7 +43,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.Fenced: status.New(codes.FailedPrecondition,
 		"keyspace: these keys are being moved in, or have been moved out"),
 	shardapi.LeaseUnrenewable: status.New(codes.FailedPrecondition,
-		"keyspace: this lease is from before a restore or a recovery, and is left to expire: grant a new one, and take your locks again"),
+		"keyspace: this lease is from before a restore, a recovery or a reopen, and is left to expire: grant a new one, and take your locks again"),
 	shardapi.WrongKey: status.New(codes.FailedPrecondition,
 		"keyspace: the router and the shard disagree on who owns a key: give them the same cluster file"),
 }

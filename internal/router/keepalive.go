@@ -120,6 +120,9 @@ func (r *renewal) finish(ctx context.Context, reply shardapi.Reply) {
 
 // renewParts returns the TTL or the error that the client is told.
 func (r *renewal) renewParts(ctx context.Context, lease shardapi.LeaseFacts, ttl int64) (int64, error) {
+	if lease.Unrenewable && ttl > 0 { // it is from before a reopening, which the home's log does not heed by itself
+		_ = r.home.leases().StopRenewals(ctx, lease) // or else the next keep-alive does
+	}
 	err := r.home.leases().Renew(ctx, lease)
 	switch {
 	case err == nil:

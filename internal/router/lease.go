@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -112,14 +113,20 @@ func (p *port) checkLeaseOfLock(ctx context.Context, key []byte, id int64) error
 	if err != nil {
 		return err
 	}
-	held, err := s.leases().Facts(ctx, id)
-	switch {
-	case err != nil:
-		return s.notInDoubt(err)
-	case held.Kind == shardapi.NoLease:
-		return rpctypes.ErrGRPCLeaseNotFound
-	case held.Unrenewable:
-		return outcome{code: shardapi.LeaseUnrenewable}
+	var notDown leaseparts.Shards = func(name string) leaseparts.Shard {
+		if other := s.router.reach(name); other != nil && (other == s || !other.isDown()) {
+			return other.client
+		}
+		return nil
 	}
-	return nil
+	switch err := notDown.VouchForLock(ctx, s.Name, id); {
+	case err == nil:
+		return nil
+	case errors.Is(err, leaseparts.ErrUnrenewable):
+		return outcome{code: shardapi.LeaseUnrenewable}
+	case leaseparts.CodeOf(err) == shardapi.LeaseNotFound:
+		return rpctypes.ErrGRPCLeaseNotFound
+	default:
+		return s.notInDoubt(err)
+	}
 }

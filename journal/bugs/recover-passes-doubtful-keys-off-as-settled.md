@@ -9,7 +9,7 @@
 **Fix.** The entry that begins the epoch notes the deletes after the last sure revision, before their history is freed. The command names up to 256 KiB of those keys, and counts the rest.
 For a stripe, or if the chosen replica cannot tell, it prints the revision after which all changes are in doubt. That covers [writes that get later revisions](a-recovered-stripe-redates-writes.md).
 
-**Left.** A stripe's deleted keys are not named. Its last entries run only once it has rejoined, among its clients' new writes. A command that is interrupted prints none of this, nor does its repeat.
+**Left.** A stripe's deleted keys are not named. Its last entries run only once it has rejoined, among its clients' new writes. A command that was interrupted [printed none of this](an-interrupted-recover-names-no-doubt.md).
 
 **Tests.** `TestARecoveryNamesTheKeysWhoseDeletesItIsUnsureOf`. With real processes, `TestRecoverRunsNoWriteThatAReadHasSettled`, `TestRecoverGivesNoCreateRevisionASecondCreator` and `TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite` now check the output.
 

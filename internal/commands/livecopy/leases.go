@@ -35,6 +35,27 @@ func (s *Shard) persistInSteps(ctx context.Context, steps func() error) error {
 	return err
 }
 
+// LeaseFacts returns what the shard knows of a lease's ID.
+func (s *Shard) LeaseFacts(ctx context.Context, id int64) (shardapi.LeaseFacts, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: id}.Append(nil)})
+	if err != nil {
+		return shardapi.LeaseFacts{}, err
+	}
+	return shardapi.ParseLeaseFacts(reply.Body)
+}
+
+// HasUnrenewable reports whether the lease that an ID stands for in s is from before a loss of writes in any of the cluster's shards.
+func (s *Shard) HasUnrenewable(ctx context.Context, id int64, all ...*Shard) (has bool, err error) {
+	err = s.persistInSteps(ctx, func() error {
+		err := byName(all).Vouch(ctx, s.Name, id)
+		if has = errors.Is(err, leaseparts.ErrUnrenewable); has || leaseparts.CodeOf(err) == shardapi.LeaseNotFound {
+			return nil
+		}
+		return err
+	})
+	return has, err
+}
+
 // TimedLeases returns the shard's own leases, and its parts of others'.
 func (s *Shard) TimedLeases(ctx context.Context) (map[int64]shardapi.OwnLease, error) {
 	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpOwnLeases, Body: codec.AppendBool(nil, true)})

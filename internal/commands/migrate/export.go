@@ -34,6 +34,7 @@ type exporter struct {
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
 	standIn    int64                    // the ID of the lease that keys have in a target once their own has ended
 	attached   attachments
+	successors successors
 	options    Options
 	warning    sync.Once // of a key that is no object
 }
@@ -63,6 +64,9 @@ func Export(ctx context.Context, o Options) error {
 		return err
 	}
 	m.cutOver = earlier.closed > 0
+	if m.successors.mayBeNeeded, err = shards.mayHaveLostWrites(ctx); err != nil {
+		return err
+	}
 	// An earlier run may have died in its freeze.
 	if err := m.unfence(ctx); err != nil {
 		return err
@@ -112,7 +116,7 @@ func Export(ctx context.Context, o Options) error {
 // requireObject refuses a key whose clients may go by its revisions or version, as those of locks, elections and queues do.
 // etcd's API can set neither. kube-apiserver only needs revisions not to go back. A run that makes no cutover only warns.
 func (m *exporter) requireObject(kv *keyValue) error {
-	if m.isObject(kv) {
+	if isObject(m.cluster, kv) {
 		return nil
 	}
 	err := fmt.Errorf("the key %q is not an object of Kubernetes, and would lose its revisions and version, so a lock could get two holders: "+

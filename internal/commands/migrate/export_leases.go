@@ -44,7 +44,7 @@ func (s *shardSide) timers(holder *shard) []*shard {
 	return timers
 }
 
-// ownedLeases are the leases that each shard has granted or loaded, by ID.
+// ownedLeases are the leases that each shard has granted or loaded, by the IDs that they are to have in etcd: see export_successors.go.
 type ownedLeases map[*shard]map[int64]shardapi.OwnLease
 
 func (s *shardSide) ownedLeases(ctx context.Context) (owned ownedLeases, err error) {
@@ -55,13 +55,16 @@ func (s *shardSide) ownedLeases(ctx context.Context) (owned ownedLeases, err err
 			return nil, err
 		}
 	}
-	return owned, nil
+	return owned, s.nameSuccessors(ctx, owned)
 }
 
 // standInTTL is for keys whose own lease has just ended, and whose deletions are on their way.
 const standInTTL = 60
 
 func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
+	if err := m.holdSuccessor(ctx, use); err != nil {
+		return err
+	}
 	var left pb.LeaseTimeToLiveResponse
 	for _, s := range m.shards.timers(use.From.(*shard)) {
 		if left.GrantedTTL == 0 {
@@ -180,7 +183,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 		l.Remaining = max(l.Remaining, wanted[etcdLease{e, l.ID}].Remaining)
 		wanted[etcdLease{e, l.ID}] = l
 	}
-	for _, use := range m.Held() {
+	for _, use := range append(m.Held(), m.successors.uses()...) {
 		if m.attached.keys[etcdLease{use.To.(*etcd), use.ID}] == 0 { // they are gone, and may have been an earlier lease's
 			continue
 		}
@@ -189,6 +192,9 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 				withKeys[livecopy.LeaseUse{From: s, ID: use.ID}] = true
 				want(use.To.(*etcd), shardLease{l, s})
 				break
+			}
+			if _, ok := owned[s][successorOf(use.ID)]; ok {
+				return nil, nil, fmt.Errorf("%v: the lease %x has become unrenewable since its keys were copied: repeat the command", s, use.ID)
 			}
 		}
 	}

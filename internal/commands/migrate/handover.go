@@ -13,7 +13,9 @@ type handover struct {
 	Etcds     string  // their name; empty after a cutover by a release that recorded nothing
 	Revisions []int64 // of each, the main one first
 
-	shardapi.Opening // of the shard that has the record
+	// These are of the shard that has the record.
+	shardapi.Opening
+	shardapi.Reopening
 }
 
 // handover returns the etcds as they are now.

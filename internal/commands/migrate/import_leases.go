@@ -46,7 +46,7 @@ func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 
 // noteLease finds kube-apiserver's leases, which it never renews. Any other's first keep-alive may be yet to come.
 func (m *importer) noteLease(kv *keyValue) {
-	if kv.Lease != 0 && m.isObject(kv) {
+	if kv.Lease != 0 && isObject(m.cluster, kv) {
 		m.apiservers.LoadOrStore(kv.Lease, true)
 	}
 }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // objectMarks begin most of what kube-apiserver stores: protobuf, a compressed frame, ciphertext, CBOR and JSON.
 var objectMarks = []string{"k8s\x00", "\x00k8s", "k8s:enc:", "\xd9\xd9\xf7", `{"apiVersion":`, `{"kind":`}
 
 // isObject reports whether a key is one that kube-apiserver has stored.
-func (t *transfer) isObject(kv *keyValue) bool {
-	if !bytes.HasPrefix(kv.Key, []byte(t.cluster.EtcdPrefix)) {
+func isObject(cluster *topology.Cluster, kv *keyValue) bool {
+	if !bytes.HasPrefix(kv.Key, []byte(cluster.EtcdPrefix)) {
 		return false
 	}
 	if slices.ContainsFunc(objectMarks, func(mark string) bool { return bytes.HasPrefix(kv.Value, []byte(mark)) }) {

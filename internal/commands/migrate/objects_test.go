@@ -20,7 +20,7 @@ func TestWhichValuesAreKubernetesObjects(t *testing.T) {
 		{"/registry/lock/694d", "", false},
 		{"/calico/a", `{"kind":"Node","apiVersion":"projectcalico.org/v3"}`, false},
 	} {
-		if between(newMemory(), newMemory()).isObject(&keyValue{Key: []byte(c.key), Value: []byte(c.value)}) != c.want {
+		if isObject(between(newMemory(), newMemory()).cluster, &keyValue{Key: []byte(c.key), Value: []byte(c.value)}) != c.want {
 			t.Errorf("%q = %q: want %v", c.key, c.value, c.want)
 		}
 	}

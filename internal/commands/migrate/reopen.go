@@ -18,6 +18,7 @@ const reopenGap = 1 << 36
 
 // Reopen lifts the fence that an export has left around a cluster. After a cutover clients
 // may have seen etcd's revisions, so every shard goes past those before any opens.
+// They may also have put keys on their leases there, so those become unrenewable.
 func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store, acceptDataLoss bool) error {
 	shards := connectShards(cluster, store)
 	defer shards.close()
@@ -33,12 +34,25 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store, 
 	found, err := shards.exported(ctx)
 	if err == nil && found.closed > 0 {
 		leap := shardapi.Leap{Epoch: uint64(time.Now().Unix()), Past: slices.Max(append(found.to.Revisions, 0)), Gap: reopenGap}
-		err = all(found.fenced, func(s *shard) error { return s.Step(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: leap.Append(nil)}) })
+		err = all(found.fenced, func(s *shard) error {
+			return s.stepPastLeases(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: leap.Append(nil)}, found.to)
+		})
 	}
 	if err != nil {
 		return err
 	}
 	return shards.stepAll(ctx, fenceStep(shardapi.Open))
+}
+
+// stepPastLeases takes a step in a shard that grants no lease meanwhile, and with it makes those that it has unrenewable.
+func (s *shard) stepPastLeases(ctx context.Context, step shardapi.Step, record handover) error {
+	facts, err := s.LeaseFacts(ctx, 0)
+	if err != nil {
+		return err
+	}
+	record.FirstRenewable = facts.LastSerial + 1
+	step.Outcome = record.String()
+	return s.Step(ctx, step)
 }
 
 // endImport opens the shards that an import is loading, with the keys that they have. Only the operator
@@ -66,6 +80,7 @@ func (s *shardSide) endImport(ctx context.Context, acceptDataLoss bool) error {
 		return err
 	}
 	return all(closed, func(each *shard) error {
-		return each.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, 0)})
+		// It opens in a later epoch, as every shard does that may have lost writes.
+		return each.stepPastLeases(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, shardapi.RevisionsPerEpoch)}, handover{})
 	})
 }

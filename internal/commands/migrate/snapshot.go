@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/google/renameio/v2"
@@ -91,6 +90,9 @@ func (s *shardSide) prepareSnapshot(ctx context.Context, say func(string, ...any
 		err = s.checkMovable(ctx)
 	}
 	if err == nil {
+		err = s.checkAllCreatesAreSure(ctx)
+	}
+	if err == nil {
 		err = s.prepareLeases(ctx, say)
 	}
 	if err != nil {
@@ -162,16 +164,20 @@ func (s *shardSide) readSnapshot(ctx context.Context) (*snapshot, error) {
 	err = livecopy.Each(ctx, parallelLists, s.cluster.Split(allKeys.Start, livecopy.RangeEnd(allKeys)), func(ctx context.Context, piece topology.Piece) error {
 		holder := s.of[piece.Shard]
 		timers := s.timers(holder)
+		move, err := holder.MoveState(ctx)
+		if err != nil {
+			return err
+		}
 		return holder.Pages(ctx, shardapi.KeyRange{Start: piece.Start, End: piece.End}, func(_ shardapi.KeyRange, page []keyValue) error {
-			page = slices.DeleteFunc(page, func(kv keyValue) bool {
-				// The shard was about to delete a key whose lease has ended in another.
-				ended := kv.Lease != 0 && !slices.ContainsFunc(timers, func(timer *shard) bool { return owned[timer][kv.Lease].ID != 0 })
-				return ended || string(kv.Key) == topology.CompactionKey
-			})
 			mu.Lock()
 			defer mu.Unlock()
-			content.keys = append(content.keys, page...)
-			return nil
+			for _, kv := range page {
+				var lasts bool // if not, the lease has ended in another shard, and this one was about to delete the key
+				if kv.Lease, lasts = owned.idInEtcd(timers, kv.Lease); lasts && string(kv.Key) != topology.CompactionKey {
+					content.keys = append(content.keys, kv)
+				}
+			}
+			return s.checkCreatesAreSure(move.UnsureCreates, page)
 		})
 	})
 	return content, err

@@ -53,6 +53,7 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 	waitWhile(mostVote, "most replicas of %s vote: waiting up to %v for them to elect a leader")
 	if leader != "" {
 		say("%s leads %s: there is nothing to recover", leader, shard.Name)
+		repeatDoubts(ctx, client, shard, statuses, say)
 		return nil
 	} else if err := ctx.Err(); err != nil {
 		return err
@@ -111,11 +112,8 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
-	if err := awaitRecovery(ctx, client, shard, say); err != nil {
-		return err
-	}
-	tellDoubts(ctx, client, shard.Replicas[best], statuses[best], epoch, say)
-	return nil
+	defer tellDoubts(context.WithoutCancel(ctx), client, shard.Replicas[best], statuses[best], epoch, say) // an interrupt does not stop the recovery
+	return awaitRecovery(ctx, client, shard, say)
 }
 
 // force makes a replica's log the shard's. One that has a gap refuses until it has dropped what follows that, and read its log again.

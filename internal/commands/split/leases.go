@@ -4,8 +4,6 @@ import (
 	"context"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
-	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // holdLease gives the new shard a part of a lease, which its home lists, so that keep-alives reach it from before the cutover.
@@ -14,13 +12,12 @@ func (m *Mover) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	if err := m.target.TakePart(ctx, m.source, use.ID, m.homes...); err != nil {
 		return err
 	}
-	reply, err := m.source.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: use.ID}.Append(nil)})
+	lease, err := m.source.LeaseFacts(ctx, use.ID)
 	if err != nil {
 		return err
 	}
-	lease, err := shardapi.ParseLeaseFacts(reply.Body)
 	m.leaseDates.Store(use.ID, lease.After)
-	return err
+	return nil
 }
 
 // hasOutlasted reports whether a key names a lease that is later than its own.

@@ -20,7 +20,7 @@ func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
 		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
 		Intent: ls.intents[id].name, Decider: ls.intents[id].decider, Decides: ls.intents[id].partDecides, GrantedAt: l.grantedAt,
-		ListedAt: l.listedAt, LastSerial: ls.lastSerial, Unrenewable: l.unrenewable,
+		ListedAt: l.listedAt, LastSerial: ls.lastSerial, Unrenewable: ls.isUnrenewable(l),
 	}
 	switch {
 	case !exists:

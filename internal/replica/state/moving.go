@@ -28,6 +28,7 @@ type guard struct {
 	shardapi.MoveState
 	loadedRevision int64               // the highest that a loaded key has had
 	frozenAt       time.Duration       // when an OpFreeze stopped the time of leases, or 0
+	reopening      shardapi.Reopening  // as in Run.Outcome
 	owned          *shardapi.Ownership // nil until the first OpOwn; replaced and never changed
 }
 

@@ -3,10 +3,11 @@ package state
 import (
 	"testing"
 
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// withWaitersLease has a lease from before the recovery. The Lock service refuses it if it is unrenewable, whatever its key's place.
+// withWaitersLease has a lease from before the recovery. The Lock and Election services refuse it if it is unrenewable, whatever its key's place.
 func withWaitersLease(t *testing.T) *stripedShard {
 	s := newestStripedShard(t, 2)
 	s.grant(1, 60, shardapi.OK)
@@ -16,7 +17,11 @@ func withWaitersLease(t *testing.T) *stripedShard {
 
 func (s *stripedShard) expectWaiterToLose(keepsOrder bool) {
 	s.Helper()
-	same(s, "whether the holder is first", s.holderIsFirst() == nil, keepsOrder)
+	if err := s.holderIsFirst(); !keepsOrder {
+		knownbug.Shows(s, "after a striped recovery, clientv3's own election can let a waiter win", err)
+	} else if err != nil {
+		s.Error(err)
+	}
 	same(s, "whether the waiter's lease is unrenewable", s.facts(shardapi.LeasePart{ID: 1}).Unrenewable, true)
 }
 

@@ -164,6 +164,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		return rs.readMoveState(r)
 	case runRecord:
 		s.moves.guard.Run = shardapi.ReadRun(r)
+		s.moves.guard.reopening = s.moves.guard.Run.Reopening()
 	case freezeRecord:
 		s.moves.guard.frozenAt = instant()
 	case verdictRecord:

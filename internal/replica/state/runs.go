@@ -40,6 +40,7 @@ func (m *moves) step(body []byte) (code shardapi.Code) {
 	}
 	if run.Number = step.Run; step.Outcome != "" {
 		run.Outcome = step.Outcome
+		m.guard.reopening = run.Reopening()
 	}
 	switch lapsesAt := m.clock + min(step.Lapse, math.MaxInt64-m.clock); {
 	case step.Op == shardapi.OpFence && step.Lapse == 0:

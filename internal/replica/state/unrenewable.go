@@ -6,6 +6,12 @@ package state
 // It does not end at once. That would free locks whose holders were promised a TTL, and fail
 // puts on the lease that a kube-apiserver is reusing. So it takes puts and a Revoke as before.
 
+// isUnrenewable is what the shard says of a lease or a part. It adds the leases that are older than the last reopening.
+// Entries run without that rule, as they did in earlier builds, so it is a router that refuses such a lease, and then has it marked.
+func (ls *leases) isUnrenewable(l lease) bool {
+	return l.unrenewable || !l.isPart() && l.serial < ls.guard.reopening.FirstRenewable
+}
+
 // stopRenewals marks every lease and part. A closed part counts too, since the shard may have lost its opening and its keys.
 func (ls *leases) stopRenewals() {
 	if ls.version < stopsRenewals {

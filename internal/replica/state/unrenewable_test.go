@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -38,6 +39,18 @@ func TestALeaseOutlivesARestoreOrARecoveryUnrenewed(t *testing.T) {
 			s.pass(time.Second)
 			same(t, "whether the old lease's key outlasts its TTL", s.Stats().Keys == 2, wantRenewed)
 		}
+	}
+}
+
+func TestAReopenedShardCallsOnlyItsEarlierLeasesUnrenewable(t *testing.T) {
+	s := newShard(t)
+	s.grant(1, 10, shardapi.OK)
+	record, _ := json.Marshal(shardapi.Reopening{FirstRenewable: s.facts(shardapi.LeasePart{}).LastSerial + 1})
+	s.takeStep(shardapi.Step{Run: 1, Outcome: string(record)}, shardapi.OK)
+	s.grant(2, 10, shardapi.OK)
+	for range 2 {
+		same(t, "which are unrenewable", [...]bool{s.facts(shardapi.LeasePart{ID: 1}).Unrenewable, s.facts(shardapi.LeasePart{ID: 2}).Unrenewable}, [...]bool{true, false})
+		s.restore(s.disk())
 	}
 }
 

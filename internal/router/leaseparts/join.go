@@ -55,7 +55,12 @@ func (h Home) join(ctx context.Context, lease shardapi.LeaseFacts, holder string
 	}
 	opened, err := h.Shards.open(ctx, part, lease.Left)
 	switch CodeOf(err) {
-	case shardapi.LeaseChanged: // a part that replaces a lost one makes the lease unrenewable
+	case shardapi.LeaseChanged:
+		if wasTimed(part) && !lease.Unrenewable { // the new part takes the place of the only sign of that loss
+			if err := h.StopRenewals(ctx, lease); err != nil {
+				return openPart{}, err
+			}
+		}
 		return h.add(ctx, lease, part)
 	case shardapi.LeaseNotFound:
 		return opened, h.finish(ctx, lease)

@@ -10,7 +10,7 @@
 //   - A part is made before it is listed, and its holder never gives its number again. So if a listed part is missing, the holder can tell whether
 //     it has ended, which ends the lease, or was lost in a restore or a recovery.
 //   - A Revoke ends the lease with all its parts, or nothing: see intent.go. The home lists the parts of a lease that has ended until they have too.
-//   - No keep-alive is acknowledged once the home, or a holder with a part, has been restored or recovered. The lease is left to expire.
+//   - No keep-alive is acknowledged once the home, or a holder with a part, has been restored, recovered or reopened: see unrenewable.go.
 //   - Such a home may have lost some of a list. It searches every holder before a Revoke trusts that list again.
 //
 // Any step may be repeated, overtaken or left out by a caller that dies.

@@ -8,9 +8,6 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// ErrUnrenewable is returned for a lease that a restore or a recovery has left to expire.
-var ErrUnrenewable = errors.New("the TTL lease is from before a restore or a recovery")
-
 // Renew gives every part the time that its lease has just been given. If one has ended, it ends the lease.
 // It fails while a shard that may have an unlisted part does not answer.
 func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
@@ -25,7 +22,7 @@ func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
 			return ErrUnrenewable
 		}
 	case errors.Is(err, ErrUnrenewable) && !lease.Unlisted:
-		_ = h.noteListed(ctx, lease, true) // so that the home stops renewing it too, or else after the next keep-alive
+		_ = h.StopRenewals(ctx, lease) // or else the next keep-alive does
 	}
 	return err
 }
@@ -33,7 +30,7 @@ func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
 // renewPart never makes a lost part again, since that part's keys may have expired.
 func (h Home) renewPart(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) error {
 	opened, err := h.Shards.open(ctx, part, lease.Left)
-	if CodeOf(err) == shardapi.LeaseChanged && part.Number < shardapi.FirstPartNumber { // see untimed.go
+	if CodeOf(err) == shardapi.LeaseChanged && !wasTimed(part) {
 		opened, err = h.add(ctx, lease, part)
 		if err != nil {
 			return err
@@ -78,7 +75,7 @@ func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 		return err
 	})
 	if err == nil {
-		err = h.noteListed(ctx, lease, lostUnderVersion10(lease))
+		err = h.noteListed(ctx, lease)
 	}
 	if CodeOf(err) == shardapi.LeaseNotFound { // the part that was not found may not have been listed when it ended
 		err = h.failure(shardapi.LeaseChanged)
@@ -86,11 +83,9 @@ func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts) error {
 	return err
 }
 
-// lostUnderVersion10 reports whether a lease is from before a restore or a recovery that did not itself make it unrenewable.
-func lostUnderVersion10(lease shardapi.LeaseFacts) bool { return len(lease.Lost) > 0 }
-
-// noteListed tells the home that it lists all of a lease's parts.
-func (h Home) noteListed(ctx context.Context, lease shardapi.LeaseFacts, unrenewable bool) error {
+// noteListed tells the home that it lists all of a lease's parts, and whether the lease is unrenewable.
+func (h Home) noteListed(ctx context.Context, lease shardapi.LeaseFacts) error {
+	unrenewable := lease.Unrenewable || lostUnderVersion10(lease)
 	listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch, Unrenewable: unrenewable}
 	_, err := h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
 	return err

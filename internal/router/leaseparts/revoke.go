@@ -33,6 +33,11 @@ func (h Home) Revoke(ctx context.Context, t admission.Ticket, id int64, grant ui
 			return shardapi.Reply{}, err
 		case reply.Code == shardapi.LeaseNotFound: // its parts may have outlasted it
 			left, err = h.Facts(ctx, id)
+			if err == nil && left.Epoch != 0 && grant == AnyGrant && h.Holders != nil {
+				if left, err = h.withStrayParts(ctx, id, func(held shardapi.LeaseFacts) bool { return held.Home == h.Name }); err != nil {
+					return shardapi.Reply{}, err
+				}
+			}
 		}
 		if err != nil || h.endParts(ctx, left) != nil {
 			return shardapi.Reply{Code: shardapi.Unknown}, nil // something may have been revoked
@@ -133,10 +138,14 @@ func (shards Shards) end(ctx context.Context, part shardapi.LeasePart) error {
 // Free finishes the Revoke that keeps an ID from being granted. It fails with LeaseExists if the ID is in use.
 func (h Home) Free(ctx context.Context, id int64) error {
 	left, err := h.Facts(ctx, id)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case left.Kind != shardapi.NoLease:
+	}
+	return h.free(ctx, left)
+}
+
+func (h Home) free(ctx context.Context, left shardapi.LeaseFacts) error {
+	if left.Kind != shardapi.NoLease {
 		return h.failure(shardapi.LeaseExists)
 	}
 	return h.endParts(ctx, left)
@@ -145,21 +154,29 @@ func (h Home) Free(ctx context.Context, id int64) error {
 // FreeEverywhere is Free that also ends the parts which are only waiting to expire. It must come before a client
 // is granted one of the default shard's IDs again, since a put takes any part with such an ID for the right one.
 func (h Home) FreeEverywhere(ctx context.Context, id int64) error {
+	left, err := h.withStrayParts(ctx, id, func(held shardapi.LeaseFacts) bool { return held.Home == h.Name || held.Kind == shardapi.UntimedPart })
+	if err != nil {
+		return err
+	}
+	return h.free(ctx, left)
+}
+
+// withStrayParts is Facts with the parts that holders have of an ID, though the home does not list them.
+// A restore leaves those if it has the home from after a lease's end and a holder from before it, and so does a home that loses a grant.
+func (h Home) withStrayParts(ctx context.Context, id int64, isOurs func(held shardapi.LeaseFacts) bool) (shardapi.LeaseFacts, error) {
 	holders := h.Holders()
 	found := make([]shardapi.LeasePart, len(holders))
 	err := each(holders, func(i int, holder string) error {
 		held, _, err := h.Shards.look(ctx, shardapi.LeasePart{ID: id, Shard: holder})
-		if held.Home == h.Name || held.Kind == shardapi.UntimedPart {
+		if isOurs(held) {
 			found[i] = shardapi.LeasePart{ID: id, Number: held.Number, Shard: holder}
 		}
 		return err
 	})
-	if err == nil {
-		err = h.Free(ctx, id) // afterwards, so that it shows their leases to have ended
-	}
 	if err != nil {
-		return err
+		return shardapi.LeaseFacts{}, err
 	}
-	found = slices.DeleteFunc(found, func(p shardapi.LeasePart) bool { return p.ID == 0 })
-	return each(found, func(_ int, part shardapi.LeasePart) error { return h.Shards.end(ctx, part) })
+	left, err := h.Facts(ctx, id) // afterwards, so that it shows whether their leases have ended
+	left.Parts = append(left.Parts, slices.DeleteFunc(found, func(p shardapi.LeasePart) bool { return p.ID == 0 || slices.Contains(left.Parts, p) })...)
+	return left, err
 }

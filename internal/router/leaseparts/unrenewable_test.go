@@ -124,6 +124,75 @@ func TestNoLeaseIsRenewedAcrossARecovery(t *testing.T) {
 	})
 }
 
+// y has lost nothing, and gets its part only afterwards.
+func TestNoShardVouchesForALeaseAcrossARecovery(t *testing.T) {
+	afterEachLoss(t, func(c *clients, h Home) {
+		c.mustPut(h, "y")
+		c.runAlone(func(ctx context.Context) {
+			for _, shard := range []string{"a", "y"} {
+				if err, forLock := h.Shards.Vouch(ctx, shard, 1), h.Shards.VouchForLock(ctx, shard, 1); !errors.Is(err, ErrUnrenewable) || !errors.Is(forLock, ErrUnrenewable) {
+					c.Errorf("%s says %v, and %v for a lock", shard, err, forLock)
+				}
+			}
+		})
+	})
+}
+
+func TestOnlyALockInAShardThatHasHadALossNeedsTheHome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, version.Newest)
+		c.shards["x"].recoverFromSaved()
+		c.mustPut(h, "x")
+		c.mustPut(h, "y")
+		for _, down := range []bool{false, true} {
+			c.shards["a"].down = down
+			c.runAlone(func(ctx context.Context) {
+				if x, y := h.Shards.VouchForLock(ctx, "x", 1), h.Shards.VouchForLock(ctx, "y", 1); (CodeOf(x) == shardapi.NoLeader) != down || !down && x != nil || y != nil {
+					t.Errorf("whether the home is down is %v, and x says %v, and y %v", down, x, y)
+				}
+			})
+		}
+	})
+}
+
+// A recovery puts the newest version in force only in its own shard.
+func TestAHomeOfVersion10RenewsNoLeaseWhoseLostPartIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, 10)
+		c.mustPut(h, "x")
+		c.shards["x"].recoverFromSaved()
+		c.mustPut(h, "x")
+		if c.isConfirmed(h) {
+			t.Error("a keep-alive was confirmed")
+		}
+	})
+}
+
+// A backup has the home from after a Revoke, and the holder from before it.
+func TestARevokeFindsTheKeysThatARestoreHasBroughtBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, version.Newest)
+		revoke := func(want shardapi.Code) {
+			c.runAlone(func(ctx context.Context) {
+				if reply, err := h.Revoke(ctx, admission.Ticket{}, 1, AnyGrant); err != nil || reply.Code != want || c.keys() > 0 {
+					t.Errorf("a Revoke gets code %d, and leaves %d keys: %v", reply.Code, c.keys(), err)
+				}
+			})
+		}
+		c.mustPut(h, "x")
+		c.shards["x"].save()
+		revoke(shardapi.OK)
+		c.shards["a"].save()
+		for _, s := range c.shards {
+			s.recoverFromSaved()
+		}
+		if c.keys() != 1 {
+			t.Fatal("the key has not come back")
+		}
+		revoke(shardapi.LeaseNotFound)
+	})
+}
+
 func TestAnUnrenewableLeaseTakesPutsAndARevoke(t *testing.T) {
 	afterEachLoss(t, func(c *clients, h Home) {
 		c.isConfirmed(h)

@@ -134,7 +134,7 @@ func (c *call) awaitFirst(l line, p *place) error {
 	}
 }
 
-// win takes a place that has been seen to be first, unless its lease is older than a recovery.
+// win takes a place that has been seen to be first, unless its lease is older than a loss of writes.
 // That may have lost the holder's key, or given it a later revision, and the holder's lease has yet to run out.
 func (c *call) win(p *place, first *mvccpb.KeyValue) error {
 	ctx := c.stream.Context()

@@ -6,13 +6,11 @@
 package locks
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/v3/concurrency"
 	"google.golang.org/grpc"
@@ -39,8 +37,8 @@ type Port struct {
 	Server *rpc.Server
 	// ShardOf refuses keys that are not all in one of the port's shards.
 	ShardOf func(key, end []byte) (string, error)
-	// CheckLease refuses a lease that is from before the last restore or recovery of a key's shard, with the
-	// error for its client. It returns rpctypes.ErrGRPCLeaseNotFound if that shard no longer has the lease.
+	// CheckLease refuses a key's lease with FailedPrecondition if that is from before a loss of writes.
+	// It returns rpctypes.ErrGRPCLeaseNotFound if the lease has ended.
 	CheckLease func(ctx context.Context, key []byte, lease int64) error
 }
 
@@ -170,60 +168,4 @@ func (c *call) resign() error {
 		return err
 	}
 	return c.reply(nil, done.Header)
-}
-
-// leader takes a name, and gives the leader's key and value.
-func (c *call) leader() error {
-	l, err := c.line()
-	if err != nil {
-		return err
-	}
-	found, err := c.kv().Range(c.reading(), l.first())
-	switch {
-	case err != nil:
-		return err
-	case len(found.Kvs) == 0:
-		return concurrency.ErrElectionNoLeader
-	}
-	return c.reply(nil, found.Header, found.Kvs[0])
-}
-
-// observe is leader, again at every change.
-func (c *call) observe() error {
-	l, err := c.line()
-	for at := int64(0); err == nil; {
-		at, err = c.observeOneLeader(l, at)
-	}
-	return err
-}
-
-// observeOneLeader follows whoever leads at a revision, or next, and returns the revision that ends its turn. 0 is the latest.
-func (c *call) observeOneLeader(l line, at int64) (ended int64, err error) {
-	first := l.first()
-	first.Revision = at
-	found, err := c.look(first)
-	if err != nil {
-		return 0, err
-	}
-	header, leader := found.Header, new(mvccpb.KeyValue)
-	if header.Revision = cmp.Or(at, header.Revision); len(found.Kvs) > 0 {
-		leader = found.Kvs[0]
-	} else if err := c.follow(l.key, l.end, header.Revision, func(h *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
-		header, leader = h, change.Kv
-		header.Revision = leader.ModRevision
-		return false, nil
-	}); err != nil {
-		return 0, err
-	}
-	if err := c.reply(nil, header, leader); err != nil {
-		return 0, err
-	}
-	err = c.follow(leader.Key, nil, header.Revision, func(h *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
-		if change.Type == mvccpb.Event_DELETE {
-			ended = change.Kv.ModRevision
-			return false, nil
-		}
-		return true, c.reply(nil, h, change.Kv)
-	})
-	return ended, err
 }

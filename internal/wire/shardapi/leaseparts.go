@@ -170,7 +170,7 @@ type LeaseFacts struct {
 	// LastSerial grows with each grant, listing, restore and recovery, so it dates listings.
 	LastSerial  uint64
 	Lost        []LostDates // under cluster version 10, since all the lease's parts were last known to be listed
-	Unrenewable bool        // it is from before a restore or a recovery; a part says so too
+	Unrenewable bool        // it is from before a loss of writes in this shard; a part says so too
 }
 
 // LostDates are those of the listings that one restore or recovery may have lost. They end with an epoch.

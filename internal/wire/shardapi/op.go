@@ -132,7 +132,7 @@ const (
 	Denied                            // in a router only: a rule denies one of the keys
 	Partial                           // between replica and shard client only: OK, and the read has more replies
 	Underpriced                       // between replica and router only: ask again as a costly request of Reply.Work
-	LeaseUnrenewable                  // in a router only: the lease is from before a restore or a recovery
+	LeaseUnrenewable                  // in a router only: the lease is from before a loss of writes
 )
 
 // DidNotRun reports whether the attempt that got this code never reached the state's rules.
