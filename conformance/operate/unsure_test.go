@@ -106,10 +106,14 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	}
 	expectRefusal := func(where string, client *clientv3.Client) {
 		t.Helper()
-		lost := clientv3.Compare(clientv3.CreateRevision("/k/1"), "=", seen.Header.Revision)
-		for _, op := range []clientv3.Op{clientv3.OpGet("/k/1"), clientv3.OpDelete("/k/1")} {
-			if done, err := client.Txn(patient(t)).If(lost).Then(op).Commit(); !errors.Is(err, rpctypes.ErrCompacted) {
-				t.Errorf("%s, a compare with the lost key's create_revision gave %v, %v", where, done, err)
+		created := func(result string, offset int64) clientv3.Cmp {
+			return clientv3.Compare(clientv3.CreateRevision("/k/1"), result, seen.Header.Revision+offset)
+		}
+		for _, lost := range [][]clientv3.Cmp{{created("=", 0)}, {created(">", -1), created("<", 1)}} {
+			for _, op := range []clientv3.Op{clientv3.OpGet("/k/1"), clientv3.OpDelete("/k/1")} {
+				if done, err := client.Txn(patient(t)).If(lost...).Then(op).Commit(); !errors.Is(err, rpctypes.ErrCompacted) {
+					t.Errorf("%s, %d compares with the lost key's create_revision gave %v, %v", where, len(lost), done, err)
+				}
 			}
 		}
 	}

@@ -208,6 +208,9 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if in.stripe != nil && op != shardapi.OpMirror && op != shardapi.OpOpenSession && in.stripe.mirrors() {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
+	if op == shardapi.OpTxn && in.store.Load().BoundsUnsureCreate(&in.request) {
+		return shardapi.Reply{Code: shardapi.Compacted}
+	}
 	if in.stripingRefuses(&w.Command) || in.leases.refuses(&w.Command, in.store.Load().QueuedDirectives, in.now) {
 		return proposer.Crowded
 	}

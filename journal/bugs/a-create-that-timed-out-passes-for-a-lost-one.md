@@ -20,6 +20,6 @@ The spans therefore go with the keys: in a new stripe's pages of leases, in the 
 **Cost.** An elected leader whose key is unsure cannot proclaim or resign, but [its lease runs out](../leases-across-a-recovery.md). Kubernetes compares only `mod_revision`.
 If the chosen replica restarts between the command and its first commit, it no longer knows where its sure part ends, and every key counts as unsure.
 
-**Not helped:** a client that compares the two revisions in its own memory, and a store that the keys are exported to.
+**Not helped:** a client that compares the two revisions in its own memory. [Exports](an-export-forgets-unsure-creates.md) and [pairs of compares](a-pair-of-compares-passes-for-a-lost-key.md) were closed later.
 
 **Tests.** `TestRecoverGivesNoCreateRevisionASecondCreator` follows such a key through a restore into stripes and a split. The package `mirror` has a recovery during a change of stripes.

@@ -12,7 +12,7 @@ A restore begins an epoch too, and its leases still resume with the time that th
 
 **Cost.** After a recovery a lease may end up to one TTL late, so events stay for up to twice their time. Leases with one TTL that nobody renews fall due together, and end at the usual pace.
 
-**What stays**, by reading. Every entry of the chosen log runs first. A lease that expires in a deposed leader's last, uncommitted entries is therefore gone, even if the next leader renewed it.
+**[What stays](recover-runs-a-deposed-leaders-expiry.md).** Every entry of the chosen log runs first. A lease that expires in a deposed leader's last, uncommitted entries is therefore gone, even if the next leader renewed it.
 
 **Tests.** `TestKeepAlivesThatARecoveryLosesEndNoLeaseEarly`, with real processes, and `TestOnlyARecoverysEpochRenewsLeases`.
 

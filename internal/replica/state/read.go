@@ -292,6 +292,9 @@ func (x *execution) readTxn(body []byte) shardapi.Code {
 	if x.declines() {
 		return shardapi.Underpriced
 	}
+	if x.boundsUnsureCreate(x.request.Compares) {
+		return shardapi.Compacted
+	}
 	x.repeats = true
 	code := x.prepare(false)
 	if code == shardapi.OK {

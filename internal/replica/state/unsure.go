@@ -73,17 +73,50 @@ func (k *keys) noteUnsureCreates(spans shardapi.UnsureCreates) {
 // comparesUnsureCreate reports whether a Txn compares an unsure create_revision with a key that has one. Its client
 // may mean a lost key of that name. Once the key has been deleted or created anew, the answer is sure again.
 func (x *execution) comparesUnsureCreate(txn *etcdwire.Op) (unsure bool) {
-	spans := x.store.unsureCreates
-	for i := txn.FirstCompare; i < txn.EndCompare && len(spans) > 0 && !unsure; i++ {
+	for i := txn.FirstCompare; i < txn.EndCompare && len(x.store.unsureCreates) > 0 && !unsure; i++ {
 		c := &x.request.Compares[i]
-		if c.Target == pb.Compare_CREATE && spans.Has(c.Number) {
-			x.scan(c.Key, c.End, mvcc.At(x.revision), func(v *mvcc.Version) bool {
-				unsure = spans.Has(v.Create())
-				return !unsure
-			})
-		}
+		unsure = c.Target == pb.Compare_CREATE && x.meetsUnsureCreate(c, c.Number)
 	}
 	return unsure
+}
+
+// meetsUnsureCreate reports whether a revision is unsure, and one of a compare's keys was created at such a one.
+func (x *execution) meetsUnsureCreate(c *etcdwire.Compare, revision int64) (unsure bool) {
+	if spans := x.store.unsureCreates; spans.Has(revision) {
+		x.scan(c.Key, c.End, mvcc.At(x.revision), func(v *mvcc.Version) bool {
+			unsure = spans.Has(v.Create())
+			return !unsure
+		})
+	}
+	return unsure
+}
+
+// createBound returns the nearest create_revision that passes a compare by order, or 0. etcd has no other way to say "at least" or "at most".
+func createBound(c *etcdwire.Compare) int64 {
+	switch {
+	case c.Target != pb.Compare_CREATE || c.Number <= 0:
+	case c.Result == pb.Compare_GREATER:
+		return c.Number + 1
+	case c.Result == pb.Compare_LESS:
+		return c.Number - 1
+	}
+	return 0
+}
+
+// boundsUnsureCreate is comparesUnsureCreate for the bounds in any of a request's branches, two of which can single a revision out.
+func (x *execution) boundsUnsureCreate(compares []etcdwire.Compare) bool {
+	return slices.ContainsFunc(compares, func(c etcdwire.Compare) bool { return x.meetsUnsureCreate(&c, createBound(&c)) })
+}
+
+// BoundsUnsureCreate reports whether a leader must keep a write out of the log, whose entries run without that rule.
+// It need not wait for earlier writes, since none gives a key an unsure create_revision.
+func (s *Store) BoundsUnsureCreate(r *etcdwire.Request) bool {
+	if !slices.ContainsFunc(r.Compares, func(c etcdwire.Compare) bool { return createBound(&c) != 0 }) {
+		return false // without the lock
+	}
+	x := s.beginRead(nil)
+	defer x.endRead()
+	return !s.closed && x.boundsUnsureCreate(r.Compares)
 }
 
 // Unsure says which keys the end of a recovered log has written.

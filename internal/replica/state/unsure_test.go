@@ -1,11 +1,14 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -64,6 +67,41 @@ func withUnsureCreate(t *testing.T, v version.Number) (s *shard, sure, unsure in
 	unsure = s.put("unsure", nil, 0)
 	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), sure), shardapi.OK)
 	return s, sure, unsure
+}
+
+func TestABoundAtAnUnsureCreateRevisionIsRefusedWhileItsKeyLives(t *testing.T) {
+	s, sure, unsure := withUnsureCreate(t, keepsUnsureCreates)
+	expect := func(key string, result pb.Compare_CompareResult, revision int64, want bool) {
+		t.Helper()
+		compare := &pb.Compare{Key: []byte(key), Result: result, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: revision}}
+		body := encode(&pb.TxnRequest{Compare: []*pb.Compare{compare}})
+		var request etcdwire.Request
+		same(t, "the error", request.Parse(shardapi.OpTxn, body), nil)
+		refused := [...]bool{s.Read(shardapi.OpReadTxn, body, nil).Code == shardapi.Compacted, s.BoundsUnsureCreate(&request)}
+		same(t, fmt.Sprint("whether a read and a write are refused for ", compare), refused, [...]bool{want, want})
+	}
+	expect("unsure", pb.Compare_GREATER, unsure-1, true)
+	expect("unsure", pb.Compare_LESS, unsure+1, true)
+	expect("unsure", pb.Compare_GREATER, 0, false)
+	expect("sure", pb.Compare_LESS, sure+1, false)
+	s.do(shardapi.OpDeleteRange, etcdwire.AppendBytes(nil, 1, []byte("unsure")), shardapi.OK)
+	expect("unsure", pb.Compare_LESS, unsure+1, false)
+}
+
+// The next leader may have renewed the lease. Its survivor's log is the same as if the expiry had been committed.
+func TestARecoveryEndsNoLeaseByAnExpiryThatIsUnsure(t *testing.T) {
+	s := newShard(t)
+	s.version = version.Newest
+	s.grant(1, 10, shardapi.OK)
+	sure := s.put("lock", nil, 1)
+	s.pass(10 * time.Second)
+	s.do(shardapi.OpNewEpoch, codec.AppendInt(codec.AppendBool(codec.AppendUint(nil, 1), true), sure), shardapi.OK)
+	var early error
+	if s.Stats().Keys == 0 {
+		same(t, "the deletes in doubt", fmt.Sprintf("%s", s.Unsure().Deleted), "[lock]")
+		early = errors.New("the lease's key is gone")
+	}
+	knownbug.Shows(t, "recover can end a lease early, by a deposed leader's expiry", early)
 }
 
 func TestACompareWithAnUnsureCreateRevisionIsRefusedWhileItsKeyLives(t *testing.T) {
