@@ -26,3 +26,5 @@ A shard is known to have lost nothing while its revision is below the first epoc
 
 **Cost.** A win reads the home and each part, where it read one shard. In a shard that has ever had a loss, Lock, Campaign, Leader and Observe wait or fail while one of those is down, as that lease's keep-alives do.
 An export of such a cluster reads each lease and part once more before its freeze or in it, or both. None of this was timed.
+
+Reading this change again found two faults before it landed. A Revoke between the reads of a part and its home made a sound lease look lost, so the part is read once more. And the next export's cutover overwrote the record of a reopening, which a repeat of that export needs.

@@ -11,17 +11,19 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // Each lease may have taken a lock in the etcd, whose writes are lost.
 func TestNoLeaseIsRenewedOrWinsALockAcrossAReopen(t *testing.T) {
 	t.Parallel()
-	const unified, own, later, short = 1, 2, 3, 4
+	const unified, own, later, short, idle = 1, 2, 3, 4, 5
 	cluster := start(t, striped)
 	ours, eventsPort := cluster.Client(""), cluster.Client("events")
 	leased(t, ours, unified, 600, "/registry/leases/ns/a")
 	leased(t, eventsPort, own, 600)
 	leased(t, ours, short, 5)
+	leased(t, ours, idle, 600)
 	exportSnapshot(t, cluster)
 	succeed(t, cluster, "reopen")
 	leased(t, ours, later, 600)
@@ -49,6 +51,14 @@ func TestNoLeaseIsRenewedOrWinsALockAcrossAReopen(t *testing.T) {
 		}
 		return must(ours.TimeToLive(t.Context(), short))(t).TTL < 0
 	})
+
+	etcd := cluster.Dial(nil, cluster.RestoreEtcd(exportSnapshot(t, cluster)))
+	expectEnded(t, etcd, idle)
+	must(etcd.KeepAliveOnce(t.Context(), later))(t)
+	closed := leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	if !must(closed.LeaseFacts(t.Context(), idle))(t).Unrenewable {
+		t.Error("a run that finished this cutover would take the lease for renewable")
+	}
 }
 
 func TestNoExportMakesARestoredLeaseRenewable(t *testing.T) {

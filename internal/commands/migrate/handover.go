@@ -10,8 +10,8 @@ import (
 
 // A handover is what a cutover records in the shards, so that a later run need not take its success on trust.
 type handover struct {
-	Etcds     string  // their name; empty after a cutover by a release that recorded nothing
-	Revisions []int64 // of each, the main one first
+	Etcds     string  `json:",omitempty"` // their name; empty after a cutover by a release that recorded nothing
+	Revisions []int64 `json:",omitempty"` // of each, the main one first
 
 	// These are of the shard that has the record.
 	shardapi.Opening

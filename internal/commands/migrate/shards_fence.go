@@ -20,9 +20,16 @@ func (s *shardSide) fenceWrites(ctx context.Context) error {
 
 // closeFor fences the cluster for good, and stops its reads too, which would now go stale. A shard whose fence has lapsed refuses.
 func (s *shardSide) closeFor(ctx context.Context, to handover) error {
-	step := fenceStep(shardapi.NoAccess)
-	step.Outcome = to.String()
-	return s.stepAll(ctx, step)
+	return all(s.all, func(each *shard) error {
+		move, err := each.MoveState(ctx)
+		if err != nil {
+			return err
+		}
+		step, record := fenceStep(shardapi.NoAccess), to
+		record.Reopening = move.Run.Reopening() // by which a run that finishes this cutover still knows the unrenewable leases
+		step.Outcome = record.String()
+		return each.Step(ctx, step)
+	})
 }
 
 // endWatches is for a closed cluster, in which a watcher would hear nothing more. Past its next revision, it is told to list again, and that is refused.

@@ -57,16 +57,21 @@ func (shards Shards) vouchFor(ctx context.Context, shard string, held shardapi.L
 		return h.vouch(ctx, held)
 	}
 	lease, revision, err := shards.look(ctx, shardapi.LeasePart{ID: held.ID, Shard: h.Name})
-	listed := slices.Contains(lease.Parts, shardapi.LeasePart{ID: held.ID, Number: held.Number, Shard: shard})
+	part := shardapi.LeasePart{ID: held.ID, Number: held.Number, Shard: shard}
+	listed := slices.Contains(lease.Parts, part)
 	switch {
 	case err != nil:
 		return err
 	case lease.Kind == shardapi.WholeLease && (listed || h.claims(lease, held)):
 		return h.vouch(ctx, lease)
-	case !listed && shardapi.MayHaveLostWrites(revision): // a home lists the parts of a lease that has ended, so it has lost this one
-		return ErrUnrenewable
+	case listed || !shardapi.MayHaveLostWrites(revision):
+		return h.failure(shardapi.LeaseNotFound)
 	}
-	return h.failure(shardapi.LeaseNotFound)
+	// A home forgets a part only after it has ended. So if this one has not, the home has lost its lease.
+	if again, _, err := shards.look(ctx, part); err != nil || again.Fate != shardapi.PartHeld {
+		return cmp.Or(err, h.failure(shardapi.LeaseNotFound))
+	}
+	return ErrUnrenewable
 }
 
 func (h Home) vouch(ctx context.Context, lease shardapi.LeaseFacts) error {

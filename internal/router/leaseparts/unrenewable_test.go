@@ -155,6 +155,26 @@ func TestOnlyALockInAShardThatHasHadALossNeedsTheHome(t *testing.T) {
 	})
 }
 
+func TestALeaseThatIsRevokedWhileItIsVouchedForHasNotBeenLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, h := withSavedLease(t, version.Newest)
+		c.shards["a"].recoverFromSaved()
+		c.runAlone(func(ctx context.Context) {
+			c.grant(ctx, h, 2, "")
+			c.put(ctx, h, 2, "x")
+			var revokesFirst Shards = func(name string) Shard {
+				if name == "a" {
+					_, _ = h.Revoke(ctx, admission.Ticket{}, 2, AnyGrant) // the verdict tells
+				}
+				return c.reach(name)
+			}
+			if err := revokesFirst.Vouch(ctx, "x", 2); CodeOf(err) != shardapi.LeaseNotFound {
+				t.Errorf("got %v", err)
+			}
+		})
+	})
+}
+
 // A recovery puts the newest version in force only in its own shard.
 func TestAHomeOfVersion10RenewsNoLeaseWhoseLostPartIsReplaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -9,7 +9,7 @@ type Reopening struct {
 	FirstRenewable uint64 `json:",omitempty"`
 }
 
-// Reopening is empty unless the shard has been reopened since its last cutover.
+// Reopening is empty unless the shard has been reopened, and no import has cut over to it since.
 func (r Run) Reopening() Reopening {
 	var o Reopening
 	if json.Unmarshal([]byte(r.Outcome), &o) != nil {
