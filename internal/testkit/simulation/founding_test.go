@@ -14,7 +14,7 @@ import (
 // to a new history, since it has yet to hear that the second has begun to lead in the old one. About one seed in ten has that timing.
 func TestAnOldDiskAtTheFirstElectionDoesNotStopAGroup(t *testing.T) {
 	var broken error
-	for seed := uint64(0); seed < 200; seed++ {
+	for seed := range uint64(200) {
 		w := newWorld(seed, nil)
 		t.Cleanup(w.stop)
 		w.start(3, 3)
