@@ -146,7 +146,6 @@ func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	const maxSilence = 15 * time.Second
 	silence := time.AfterFunc(maxSilence, func() { cancel(errors.New("it has stopped sending")) })
 	defer silence.Stop()
 
@@ -169,10 +168,8 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 		err = json.Unmarshal(summary, &s.StateSummary)
 	}
 	hash := sha256.New()
-	for s.Bytes = 0; err == nil; silence.Reset(maxSilence) {
-		var n int64
-		n, err = io.CopyN(io.MultiWriter(w, hash), stream, stepBytes)
-		s.Bytes += n
+	if s.Bytes = 0; err == nil {
+		s.Bytes, err = copyInSteps(io.MultiWriter(w, hash), stream, silence)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		return fmt.Errorf("%w: it has stopped, or its shard is written too fast for a link this slow; its log says which", err)
