@@ -104,7 +104,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		debug.SetGCPercent(gcPercent)
 	}
 	useHugePages(min(o.Memory/4, mostHugeBytes))
-	o.Pulse = pulse.Inherited()
+	o.Pulse = pulse.InheritedSaying()
 	// A signal to the whole group comes a second time from the parent, and must not cut the shutdown short.
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 

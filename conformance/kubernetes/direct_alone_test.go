@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -89,6 +90,14 @@ func TestRenewalsNeedNoAPIServer(t *testing.T) {
 		if page("http://"+metrics+"/readyz") == "ok\n" {
 			t.Error("it is ready")
 		}
+	})
+	t.Run("AShortStall", func(t *testing.T) {
+		serving, err := strconv.Atoi(regexp.MustCompile(`msg=serving.* pid=(\d+)`).FindStringSubmatch(d.gateway.log(t))[1])
+		must(t, err)
+		must(t, syscall.Kill(serving, syscall.SIGSTOP))
+		time.Sleep(3 * time.Second)
+		must(t, syscall.Kill(serving, syscall.SIGCONT))
+		eventually(t, patience, "a renewal", func() bool { return d.renew(t.Context()) == nil })
 	})
 	t.Run("RulesStillCount", func(t *testing.T) {
 		const key = "/registry/validatingwebhookconfigurations/all"

@@ -65,8 +65,8 @@ type Options struct {
 	Direct *direct.Options
 	// Audit gets the records of the requests that the gateway answers in an apiserver's place. It may be nil.
 	Audit *auditlog.Log
-	// Pulse is called ten times a second while the gateway makes progress.
-	Pulse func()
+	// Pulse is called ten times a second while the gateway makes progress. It is irreplaceable while it renews Leases with no apiserver, as a new one could not.
+	Pulse func(irreplaceable bool)
 	Log   *slog.Logger
 }
 
@@ -150,7 +150,7 @@ func (g *Gateway) beat(ctx context.Context) {
 		g.handler.statuses.Stats()
 		g.handler.arrivals.Stats()
 		g.handler.others.Stats()
-		g.options.Pulse()
+		g.options.Pulse(g.handler.direct.Renews() && !g.apiservers.Ready() && !g.handler.isolated.Load())
 	}
 }
 

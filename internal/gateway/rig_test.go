@@ -86,7 +86,7 @@ func newRig(t testing.TB) *rig {
 	r := &rig{t: t, ca: issue(nil, time.Hour, "cluster"), proxyCA: issue(nil, time.Hour, "proxies")}
 	r.nodeID = issue(r.ca, time.Hour, "system:node:a", "system:nodes")
 	files := identity.Files{Kubeconfig: in("kubeconfig"), Cert: in("tls.crt"), Key: in("tls.key"), ClientCA: in("clients.crt"), ProxyCert: in("proxy.crt"), ProxyKey: in("proxy.key")}
-	r.options = Options{Files: files, Memory: 16 << 30, Pulse: func() {}, Log: slog.New(slog.DiscardHandler)}
+	r.options = Options{Files: files, Memory: 16 << 30, Pulse: func(bool) {}, Log: slog.New(slog.DiscardHandler)}
 	r.save(r.ca, in("ca.crt"), "")
 	r.save(r.ca, files.ClientCA, "")
 	r.save(issue(r.ca, time.Hour, "gateway"), files.Cert, files.Key)

@@ -25,6 +25,8 @@ const (
 	frozenAfter = time.Second
 	// A process that works on a core without beating gets this many times as long, since it may only have much to do.
 	busyAllowance = 5
+	// A process whose successor could not do its work gets this much more. A node that renews every 10 s still has time to go elsewhere.
+	irreplaceableAllowance = 14 * time.Second
 	// hastyEndings in a row leave the patience as it is. A run of soundRun ends the row.
 	hastyEndings = 3
 	soundRun     = 10 * time.Minute
@@ -32,9 +34,10 @@ const (
 
 // A sighting is what one look at a process finds.
 type sighting struct {
-	beaten   bool
-	runnable bool          // a thread is on a core, or waits for one
-	worked   time.Duration // on cores, since the last look
+	beaten        bool
+	irreplaceable bool          // as that beat says
+	runnable      bool          // a thread is on a core, or waits for one
+	worked        time.Duration // on cores, since the last look
 }
 
 // A Watchdog judges the runs of one program. The zero value is ready.
@@ -44,6 +47,7 @@ type Watchdog struct {
 	// Of the present run:
 	sound  time.Duration // in which it has beaten. It is not judged before its first beat
 	silent time.Duration // that counts against it, since its last
+	spare  time.Duration // that its last beat asked for
 	beats  atomic.Pointer[pulse]
 }
 
@@ -56,13 +60,16 @@ func (w *Watchdog) frozen(s sighting) bool {
 		if w.sound, w.silent = w.sound+frozenLook, 0; w.sound >= soundRun {
 			w.endings = 0
 		}
+		if w.spare = 0; s.irreplaceable {
+			w.spare = irreplaceableAllowance
+		}
 	case w.sound == 0:
 	case s.runnable:
 		w.silent += min(s.worked, frozenLook) / busyAllowance
 	default:
 		w.silent += frozenLook
 	}
-	if w.silent < frozenAfter<<max(w.endings+1-hastyEndings, 0) {
+	if w.silent < frozenAfter<<max(w.endings+1-hastyEndings, 0)+w.spare {
 		return false
 	}
 	w.endings++
@@ -131,7 +138,7 @@ func (w *Watchdog) watch(ctx context.Context, process *os.Process, pulse *pulse,
 	for pause.For(ctx, frozenLook) {
 		var s sighting
 		var used time.Duration
-		if s.beaten = pulse.felt(); !s.beaten {
+		if s.beaten, s.irreplaceable = pulse.felt(); !s.beaten {
 			if s.runnable, used = schedulingOf(process.Pid); before > 0 {
 				s.worked = used - before
 			}

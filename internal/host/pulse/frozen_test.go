@@ -1,6 +1,7 @@
 package pulse
 
 import (
+	"os/exec"
 	"testing"
 	"time"
 )
@@ -30,6 +31,28 @@ func TestARouterIsEndedOnlyForTimeInWhichItCouldHaveBeaten(t *testing.T) {
 		w.frozen(sighting{beaten: true})
 		if got := w.lasts(c.sighting); got != c.lasts {
 			t.Errorf("%s: it lasts for %v", name, got)
+		}
+	}
+}
+
+func TestAProcessThatIsIrreplaceableOutlastsAShortStall(t *testing.T) {
+	p, err := attachPulse(new(exec.Cmd))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	beat := beatingTo(p.out)
+	for last, want := range map[bool]time.Duration{true: 15 * time.Second, false: time.Second} {
+		var w Watchdog
+		for _, irreplaceable := range []bool{true, last} {
+			beat(!irreplaceable)
+			beat(irreplaceable)
+			var s sighting
+			s.beaten, s.irreplaceable = p.felt()
+			w.frozen(s)
+		}
+		if got := w.lasts(sighting{}); got != want {
+			t.Errorf("after a last beat that says %t, it lasts for %v", last, got)
 		}
 	}
 }
