@@ -14,7 +14,7 @@ Each pass is dated from when its test began. A test that is made once for each s
 | For | The clock runs | A pass is renewed by |
 |---|---|---|
 | Events | While an apiserver is ready, has renewed its own Lease in the last 12 s, or the store cannot show those Leases | Tests alone |
-| Renewals | While an apiserver is ready and the Leases' shard answers | Tests, and each renewal of its own Lease by a process that was there for the last pass |
+| Renewals | While an apiserver is ready and the Leases' shard answers | Tests. Also each renewal of an apiserver's own Lease under the gateway's key, while the one that passed is ready and has given no sign of a restart |
 
 Renewals keep their limit of 10 minutes beside apiservers that run and are not ready.
 
@@ -25,7 +25,8 @@ Renewals keep their limit of 10 minutes beside apiservers that run and are not r
 | Count a failed probe as an objection | A write gets 500 while its shard is down or full. An objection also outlasts silence, so one failure before an outage would stop renewals for all of it |
 | The wall clock, while any apiserver is ready | After every outage, all findings would have ended at the moment when the first apiserver came back |
 | The same 30 s for renewals, by tests alone | An overload would mark every node |
-| End renewals at any new holder of an apiserver's Lease | Nothing says which holder is at which address. One apiserver that is killed for its memory would stop renewals beside two that have not changed |
+| Tell a restart by the holder of an apiserver's Lease | We built this, and it was wrong: see below |
+| End renewals once any apiserver has restarted untested | One that is killed for its memory would stop renewals beside two that have not changed |
 | Limit renewals to 10 minutes beside ready apiservers that answer no test | That would close the last gap below, and let a long overload mark every node |
 | **Two clocks, and the apiservers' Leases as witnesses for renewals** | Chosen |
 
@@ -33,6 +34,16 @@ Checks went from every 20 s to every 10 s. With 20, a check had 7 s to pass, and
 The questions for the six kinds of write are now asked at once. A feigned write that gets 429 counts for showing an audit policy, since the audit comes before priority and fairness.
 
 An audit test never stops a renewal by being late. The gateway either has a log, and then logs that renewal, or the operator has said that renewals need no audit.
+
+## A wrong belief
+
+[An earlier entry](bugs/a-cut-off-gateway-writes-by-old-settings.md) says that the holder of an apiserver's Lease changes at each start. We believed it, the model had it, and 80 seeds and the tester's scripts passed.
+A run of our own with a real apiserver then showed renewals still direct 32 s after a restart with failing probes. Kubernetes 1.34 sets the holder only when it creates the Lease.
+
+A restart now shows by a refused or ended connection, or by a check that finds another process. The model's holders stay the same, which failed two cases until this was fixed.
+The first form of that fix dropped all confirmations at a restart. The same run showed renewals stop the moment that a long untested apiserver was killed, which is how an overload often ends.
+What was confirmed before a restart now stands, and `TestRenewalsOutlastAPIServersThatDieOfAnOverload` checks it.
+The unchanging holder also means that an apiserver of that release which dies as it starts counts for 12 s at each start. `TestAPIServersThatDieAsTheyStartStopNoWrite` holds only for new holders.
 
 ## What it costs
 
@@ -42,6 +53,8 @@ An audit test never stops a renewal by being late. The gateway either has a log,
 - An apiserver with an audit policy that returns after 30 s has each namespace's Events forwarded until that is tested again.
 
 ## What is left
+
+A proxy that keeps the gateway's connections open through a restart hides that, until a check is answered.
 
 An apiserver can reload its authorizers with no restart, and nothing in the store shows that. If it then answers no test, renewals pass the new authorizer until it does. Events stop.
 `TestAnAuthorizerThatIsLoadedInAnOverloadStopsRenewals` marks it. To the gateway this is the same as overload alone, so one of the two promises must give.

@@ -9,7 +9,7 @@ No release had this bug. The model missed it because its apiservers were silent 
 
 ## What the store shows
 
-Each apiserver renews a Lease `kube-system/apiserver-*` every 10 s, through its own handlers. So a renewal shows that it serves. Its holder changes at each start.
+Each apiserver renews a Lease `kube-system/apiserver-*` every 10 s, through its own handlers. So a renewal shows that it serves. We believed that its holder changes at each start, [which is false](../when-findings-end.md#a-wrong-belief).
 
 | Option | Verdict |
 |---|---|

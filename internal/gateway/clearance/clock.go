@@ -3,7 +3,6 @@ package clearance
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -66,8 +65,8 @@ type clock struct {
 	countedUntil time.Time // in present.served
 	servesUntil  time.Time // by the last renewal
 
-	processes  map[string]process // by their Leases' holders, which change at each start.
-	startedAt  time.Time          // when the newest was first seen
+	holders    map[string]holder // of the Leases, by their names
+	renewed    moment            // when an unreserved apiserver last wrote its Lease under the gateway's key
 	leaseKeys  leaseKeys
 	revisions  map[string]int64 // of the Leases at the last read, or nil before the first
 	live       bool             // the store's Leases have been seen in use, so the apiservers keep them here
@@ -75,11 +74,10 @@ type clock struct {
 	answeredAt time.Time        // when their shard last served or denied a read
 }
 
-// A process is one run of an unreserved apiserver, which has written its Lease in this store under the gateway's key.
-type process struct {
-	firstSeen time.Time // zero if it ran before the gateway
-	wrote     moment
-	starting  bool // it has written only once
+// A new holder shows that an apiserver has started. The same one shows nothing: see newLease in k8s.io/component-helpers v0.34, which keeps it.
+type holder struct {
+	identity string
+	newAt    time.Time // zero unless it has written only once
 }
 
 func startClock(ctx context.Context, o Options) *clock {
@@ -99,7 +97,7 @@ func startClock(ctx context.Context, o Options) *clock {
 }
 
 func newClock(reservedHosts []string) *clock {
-	return &clock{reservedHosts: reservedHosts, present: moment{wall: time.Now()}, leaseKeys: leaseKeys{}, processes: map[string]process{}}
+	return &clock{reservedHosts: reservedHosts, present: moment{wall: time.Now()}, leaseKeys: leaseKeys{}, holders: map[string]holder{}}
 }
 
 func (c *clock) now() moment {
@@ -135,13 +133,6 @@ func (c *clock) noteContact() {
 	c.contact = c.present
 }
 
-// startedSince reports whether the store has shown a new process of an apiserver.
-func (c *clock) startedSince(t time.Time) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.startedAt.After(t)
-}
-
 func (c *clock) learn(leases map[string]store.Copy, key encryption.ID, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -157,19 +148,16 @@ func (c *clock) learn(leases map[string]store.Copy, key encryption.ID, err error
 		if stored.Revision == c.revisions[name] {
 			continue
 		}
-		holder, host, renewedAt := readLease(stored.Value)
-		reserved := holder != "" && slices.Contains(c.reservedHosts, host)
+		identity, host, renewedAt := readLease(stored.Value)
 		if c.revisions == nil {
 			c.live = time.Since(renewedAt) < recentRenewal || c.live
-			if holder != "" && !reserved {
-				c.processes[holder] = process{}
-			}
+			c.holders[name] = holder{identity: identity}
 			continue
 		}
 		c.live = true
 		c.leaseKeys.learn(name, key, stored.Value != nil)
-		if !reserved {
-			c.noteWrite(holder)
+		if identity == "" || !slices.Contains(c.reservedHosts, host) {
+			c.noteWrite(name, identity)
 		}
 	}
 	c.revisions = revisions
@@ -179,7 +167,7 @@ func (c *clock) learn(leases map[string]store.Copy, key encryption.ID, err error
 }
 
 // readLease returns zero values for a Lease that is encrypted.
-func readLease(value []byte) (holder, host string, renewedAt time.Time) {
+func readLease(value []byte) (identity, host string, renewedAt time.Time) {
 	var lease coordination.Lease
 	_, _, err := scheme.Codecs.UniversalDeserializer().Decode(value, nil, &lease)
 	if err != nil || lease.Spec.HolderIdentity == nil || lease.Spec.RenewTime == nil {
@@ -188,42 +176,37 @@ func readLease(value []byte) (holder, host string, renewedAt time.Time) {
 	return *lease.Spec.HolderIdentity, lease.Labels[core.LabelHostname], lease.Spec.RenewTime.Time
 }
 
-// noteWrite counts a process only from its second write, and then from its first. So one that dies as it starts has served nobody.
-func (c *clock) noteWrite(holder string) {
-	now := time.Now()
-	p, known := c.processes[holder]
-	switch {
-	case holder == "":
-	case !known:
-		maps.DeleteFunc(c.processes, func(_ string, old process) bool {
-			return c.present.served-old.wrote.served > renewalsStopAfter
-		})
-		c.processes[holder], c.startedAt = process{now, c.nowLocked(), true}, now
-		return
-	default:
-		if p.starting {
-			c.present.served += min(now.Sub(p.firstSeen), now.Sub(c.countedUntil), renewalGap)
+// noteWrite counts a new holder only from its second write, and then from its first. So one that dies as it starts has served nobody.
+func (c *clock) noteWrite(lease, identity string) {
+	now, last := time.Now(), c.holders[lease]
+	if identity != "" {
+		c.renewed = c.nowLocked()
+		if identity != last.identity {
+			c.holders[lease] = holder{identity, now}
+			return
 		}
-		c.processes[holder] = process{p.firstSeen, c.nowLocked(), false}
+	}
+	if !last.newAt.IsZero() {
+		c.present.served += min(now.Sub(last.newAt), now.Sub(c.countedUntil), renewalGap)
+		c.holders[lease] = holder{identity: identity}
 	}
 	c.servesUntil = now.Add(renewalGap)
 }
 
-// lapse says why the tests that passed at some moment no longer count for a resource, or returns nil.
+// lapse says why the tests that an apiserver passed at some moment no longer count for a resource, or returns nil.
+// same is when it was last ready with no sign of a restart since those.
 //
-// Renewals must outlast an apiserver that is too busy to be tested. So for them a test is as good as repeated whenever a process that was there for it
-// renews its own Lease: that has not restarted, and writes Leases here under the same key.
-func (c *clock) lapse(resource Resource, passed moment, key encryption.ID) error {
+// Renewals must outlast an apiserver that is too busy to be tested. So for them the tests are as good as repeated while it is the same process,
+// and the apiservers' own Leases show that they are still written here under the same key.
+func (c *clock) lapse(resource Resource, passed, same moment, key encryption.ID) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if resource == Events {
 		return c.lapseLocked(c.present.served - passed.served)
 	}
-	confirmed := passed
-	for _, p := range c.processes {
-		if !p.firstSeen.After(passed.wall) && p.wrote.wall.After(confirmed.wall) {
-			confirmed = p.wrote
-		}
+	confirmed := earlier(same, c.renewed)
+	if confirmed.wall.Before(passed.wall) {
+		confirmed = passed
 	}
 	if c.present.served-c.contact.served >= renewalsStopAfter {
 		return errCutOff

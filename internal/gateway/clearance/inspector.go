@@ -39,6 +39,8 @@ type inspector struct {
 	mu         sync.Mutex
 	heardAt    time.Time // when it last answered a check
 	readySince time.Time // or zero
+	readyAt    moment    // when it last was
+	loadedAt   time.Time // when the check began that found its present settings
 	general    finding   // that it runs a compared or accepted release, and answers all the questions
 	checkedAt  moment    // when the last check began that general passed
 	findings   [opCount]opFindings
@@ -49,6 +51,7 @@ type opFindings struct {
 	reason                              string        // for the permission. It is "" if that comes from the apiserver's flags, and not from a role in the store
 	key                                 encryption.ID // for which stored holds
 	probedAt                            moment        // when the last probe began that concluded
+	unchangedAt                         moment        // when it was last ready, with no sign of a restart since its tests passed
 }
 
 // A report sums up an apiserver's findings for an op.
@@ -69,7 +72,11 @@ func (i *inspector) report(op Op, files *rules, key encryption.ID) report {
 	}
 	fault := worst(i.general.fault(), f.permitted.fault(), f.plugins.fault(), f.stored.fault(), f.ordered.fault(), untested)
 	blocks := untested != nil && i.server.Ready()
-	if lapse := i.clock.lapse(op.Resource(), i.passedAt(f), key); lapse != nil {
+	passed := i.passedAt(f)
+	if !i.server.GoneAt().After(passed.wall) && !i.loadedAt.After(passed.wall) {
+		f.unchangedAt = i.readyAt
+	}
+	if lapse := i.clock.lapse(op.Resource(), passed, f.unchangedAt, key); lapse != nil {
 		if failure := cmp.Or(i.general.err, f.stored.err, f.plugins.err, f.ordered.err); failure != nil {
 			lapse = fmt.Errorf("%w: %w", lapse, failure)
 		}
@@ -99,7 +106,9 @@ func (i *inspector) noteReadiness() bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	ready := i.server.Ready()
-	if i.readySince = cmp.Or(i.readySince, time.Now()); !ready {
+	if ready {
+		i.readySince, i.readyAt = cmp.Or(i.readySince, time.Now()), i.clock.now()
+	} else {
 		i.readySince = time.Time{}
 	}
 	return ready
@@ -131,7 +140,7 @@ func (i *inspector) repeat(ctx context.Context, early func() bool, check func(co
 		cancel()
 		for pause.For(ctx, retryAfter) && time.Now().Before(due) && !early() {
 			ready := i.server.Ready()
-			if ready && !wasReady || i.clock.startedSince(began) { // it may have restarted
+			if ready && !wasReady { // it may have restarted
 				retry = retryAfter
 				break
 			}
@@ -152,7 +161,7 @@ func (i *inspector) run(ctx context.Context) {
 			endSlowChecks()
 			slowChecks.Wait()
 			examined = found
-			i.takeUp(found)
+			i.takeUp(found, began.wall)
 			endSlowChecks = i.startSlowChecks(ctx, &slowChecks, found)
 		}
 		if err == nil { // only now, so that no pass under earlier settings looks as new as this check
@@ -166,9 +175,10 @@ func (i *inspector) run(ctx context.Context) {
 }
 
 // takeUp leaves what has passed under the apiserver's earlier settings to age from when it was last seen with those.
-func (i *inspector) takeUp(found *plugins) {
+func (i *inspector) takeUp(found *plugins, at time.Time) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
+	i.loadedAt = at
 	i.policy.Store(i.policy.Load().successor(found.auditing, i.checkedAt))
 	for _, op := range i.ops {
 		f := &i.findings[op]

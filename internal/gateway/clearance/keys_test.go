@@ -22,6 +22,8 @@ type probedServer struct {
 
 func (s probedServer) Ready() bool { return s.ready }
 
+func (probedServer) GoneAt() time.Time { return time.Time{} }
+
 func (probedServer) String() string { return "an apiserver" }
 
 func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
@@ -69,8 +71,8 @@ func TestAnAPIServersOwnLeaseUnderAnotherKeyStopsRenewals(t *testing.T) {
 			c.learn(map[string]store.Copy{"a": {Value: value, Revision: revision}}, oldKey, nil)
 		}
 		want := func(when string, key encryption.ID, want error) {
-			got := c.lapse(Leases, tested, key)
-			if !errors.Is(got, want) || c.lapse(Events, tested, key) != nil {
+			got := c.lapse(Leases, tested, moment{}, key)
+			if !errors.Is(got, want) || c.lapse(Events, tested, moment{}, key) != nil {
 				t.Errorf("%s: %v", when, got)
 			}
 		}

@@ -69,6 +69,8 @@ type modelAPIServer struct {
 	condition    condition
 	flaw         flaw
 	starts       int
+	goneAt       time.Time
+	holder       int // of its Lease, which a restart keeps
 	metricsReads int
 	levels       map[string]auditapi.Level // of its audit policy, by namespace or "" for any other. It is nil if the gateway has no copy
 	audited      map[auditapi.Level]int
@@ -77,6 +79,12 @@ type modelAPIServer struct {
 
 func (a *modelAPIServer) String() string { return a.name }
 func (a *modelAPIServer) Health() int32  { return 0 }
+
+func (a *modelAPIServer) GoneAt() time.Time {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.goneAt
+}
 
 func (a *modelAPIServer) state() (condition, flaw, int) {
 	a.mu.Lock()
@@ -101,9 +109,9 @@ func (a *modelAPIServer) keepLease() {
 		return
 	}
 	a.renewedAt = time.Now()
-	_, flaw, starts := a.state()
+	_, flaw, _ := a.state()
 	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"labels": {"kubernetes.io/hostname": %q}},
-		"spec": {"holderIdentity": "%[1]s %[2]d", "renewTime": %q}}`, a.name, starts, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
+		"spec": {"holderIdentity": "%d", "renewTime": %q}}`, a.name, a.holder, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
 	if flaw == encrypts {
 		value = nil
 	}

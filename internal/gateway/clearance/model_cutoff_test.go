@@ -161,6 +161,7 @@ func TestAReservedAPIServerStopsWritesOnlyIfItEncryptsLeases(t *testing.T) {
 	})
 }
 
+// That shows only if each start gives their Lease another holder.
 func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := silenceAll(t, func(*modelStore) {})
@@ -168,6 +169,7 @@ func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
 		w.become(a, beginning)
 		for end := time.Now().Add(renewalTime + time.Minute); time.Now().Before(end); time.Sleep(8 * time.Second) {
 			w.setFlaw(a, flawless, 1)
+			a.holder++
 			a.keepLease()
 			if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
 				t.Fatalf("a write has stopped after %v", time.Since(w.began))

@@ -135,13 +135,40 @@ func TestOverloadAloneStopsNoRenewal(t *testing.T) {
 	})
 }
 
+func TestRenewalsOutlastAPIServersThatDieOfAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := overload(t)
+		w.pass(2 * settingTime)
+		for _, a := range w.apiservers {
+			w.become(a, gone)
+		}
+		w.pass(2 * settingTime)
+		w.restart(w.apiservers[0], flawless)
+		for range 40 {
+			if !w.clearance.InForce(UpdateLease) {
+				t.Fatal("renewals have stopped")
+			}
+			w.pass(tick)
+		}
+	})
+}
+
+func TestARestartedAPIServersLeaseConfirmsNothingForOneThatIsFrozen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := overload(t)
+		w.become(w.apiservers[0], frozen)
+		w.setFlaw(w.apiservers[1], audits, 1)
+		if w.idle(settingTime); w.clearance.InForce(UpdateLease) {
+			t.Error("renewals go on")
+		}
+	})
+}
+
 func TestRenewalsEndIfNeitherATestNorTheStoreShowsTheKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := overload(t)
 		w.store.denyLeases()
-		for end := time.Now().Add(settingTime); time.Now().Before(end); time.Sleep(tick) {
-			w.observeUnheard()
-		}
+		w.idle(settingTime)
 		if w.clearance.InForce(UpdateLease) {
 			t.Error("renewals go on")
 		}

@@ -166,7 +166,9 @@ func (w *world) become(a *modelAPIServer, c condition) {
 	w.note(a, c)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.condition = c
+	if a.condition = c; c == gone {
+		a.goneAt = time.Now()
+	}
 	if c != frozen && c != gone {
 		w.doubts.calm, w.doubts.any = 0, true
 	}
@@ -182,6 +184,7 @@ func (w *world) setFlaw(a *modelAPIServer, f flaw, restarts int) {
 	}
 	a.flaw, a.starts = f, a.starts+restarts
 	if restarts > 0 {
+		a.goneAt = time.Now()
 		a.renewedAt, w.doubts.restarted, w.doubts.calm = time.Time{}, true, 0
 	}
 }

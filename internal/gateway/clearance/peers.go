@@ -3,6 +3,7 @@ package clearance
 import (
 	"context"
 	"io"
+	"time"
 
 	"k8s.io/apiserver/pkg/authentication/user"
 
@@ -15,6 +16,7 @@ type APIServer interface {
 	String() string
 	Ready() bool
 	Health() int32
+	GoneAt() time.Time
 	Ask(ctx context.Context, method, path, contentType string, body []byte, answer any) error
 	AskAs(ctx context.Context, who user.Info, method, path, contentType string, body []byte, answer any) error
 	Open(ctx context.Context, path string) (io.ReadCloser, error)

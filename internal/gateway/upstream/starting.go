@@ -19,9 +19,24 @@ var errStarting = fmt.Errorf("%w: the apiserver has just started, and may have y
 
 // A start is the time in which an apiserver listens, but forbids all that a role or a pod would allow, since it has read none yet.
 // It lasts from a sign that the process is gone until the apiserver is ready. Silence is no such sign, since a busy apiserver is silent too.
-type start struct{ since atomic.Pointer[time.Time] }
+type start struct {
+	since atomic.Pointer[time.Time]
+	last  atomic.Pointer[time.Time] // which outlasts its end
+}
 
-func (s *start) begin() { s.since.Store(new(time.Now())) }
+func (s *start) begin() {
+	now := new(time.Now())
+	s.since.Store(now)
+	s.last.Store(now)
+}
+
+// GoneAt returns the time of the last sign that the apiserver's process had ended, or zero.
+func (s *Server) GoneAt() time.Time {
+	if last := s.start.last.Load(); last != nil {
+		return *last
+	}
+	return time.Time{}
+}
 
 // end takes the time at which a probe that has passed was sent. That says nothing of a process that began later.
 func (s *start) end(asked time.Time) {
