@@ -45,6 +45,8 @@ The first form of that fix dropped all confirmations at a restart. The same run 
 What was confirmed before a restart now stands, and `TestRenewalsOutlastAPIServersThatDieOfAnOverload` checks it.
 The unchanging holder also means that an apiserver of that release which dies as it starts counts for 12 s at each start. `TestAPIServersThatDieAsTheyStartStopNoWrite` holds only for new holders.
 
+One of 120 seeds then failed: both apiservers were gone, came back shedding, and renewals stopped after 27 s. That is the rule for a restart, and the model had not counted a return from being gone as one.
+
 ## What it costs
 
 - Twice as many checks and probes. Not timed.

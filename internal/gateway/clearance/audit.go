@@ -132,12 +132,11 @@ func (p *auditPolicy) fault(op Op, files *rules, goesByItsCopy bool) error {
 		return nil
 	case files.audit == nil:
 		return errHasPolicy
+	case s.awaitsItsTest() || objects(p.lastTest(s).err):
+		return p.lastTest(s).err
+	default:
+		return nil
 	}
-	err := p.lastTest(s).err
-	if objects(err) || s.awaitsItsTest() {
-		return err
-	}
-	return nil
 }
 
 // judgeAudit reports whether the apiserver has shown that it logs no write of a scope above its level, and asks for a test if one is due.

@@ -166,6 +166,7 @@ func (w *world) become(a *modelAPIServer, c condition) {
 	w.note(a, c)
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	w.doubts.restarted = w.doubts.restarted || a.condition == gone && c != gone
 	if a.condition = c; c == gone {
 		a.goneAt = time.Now()
 	}
