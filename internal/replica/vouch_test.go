@@ -14,8 +14,10 @@ import (
 func stopSealed(t *testing.T) (s *testShard, sealed, keeper, other *topology.Replica) {
 	s = startShard(t, roomy)
 	sealed, keeper, other = s.replicas()[0], s.replicas()[1], s.replicas()[2]
-	for _, r := range s.replicas() { // replicas on one machine do not seal
+	for _, r := range s.replicas() { // all first, since each reads the others' machines
 		s.stop(r)
+	}
+	for _, r := range s.replicas() { // replicas on one machine do not seal
 		r.Machine = new(*r.Machine)
 		r.Machine.Name = r.ID
 	}
