@@ -23,8 +23,9 @@ func (s *Socket) Resent() (segments uint32) {
 }
 
 // SteadyTrip returns the part of the round trip that does not vary, as queues and busy cores make it do.
-func (s *Socket) SteadyTrip() time.Duration {
-	info := s.tcpInfo()
+func (s *Socket) SteadyTrip() time.Duration { return steadyTrip(s.tcpInfo()) }
+
+func steadyTrip(info unix.TCPInfo) time.Duration {
 	return time.Duration(max(info.Rtt-min(2*info.Rttvar, info.Rtt), min(info.Min_rtt, info.Rtt))) * time.Microsecond
 }
 
