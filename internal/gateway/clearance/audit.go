@@ -128,7 +128,9 @@ func (p *auditPolicy) fault(op Op, files *rules, goesByItsCopy bool) error {
 		return errUnasked
 	case p.exists && !goesByItsCopy:
 		return errAudits
-	case !p.exists || files.err != nil || s.level == auditapi.LevelRequestResponse:
+	case files.err != nil:
+		return files.err
+	case !p.exists || s.level == auditapi.LevelRequestResponse:
 		return nil
 	case files.audit == nil:
 		return errHasPolicy
