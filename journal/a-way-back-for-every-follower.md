@@ -18,13 +18,14 @@ A follower whose log is open and one whose disk is full used to have separate ru
 |---|---|
 | With a gap, hold back only the gap's own entries | A tester tried it. It ended the outage, but in a long flood that follower then filled its disk with what came after the gap |
 | Stop taking entries while a snapshot of the keys still fits | Not built. It does nothing for a disk that another program or another shard fills, or for keys that grow, so the last resort is needed anyway. The follower is out of its shard from that moment either way |
+| Fetch a backlog only if a snapshot of the keys still fits afterwards | Built, and removed. The small disk filled all the same in both of two runs of the tester's case |
 | Drop the files but keep the vote, as a gap from the first entry | Not built. It would avoid the cost below, but needs a new format, and a second way for a holder to give entries up |
 | Count the waiting follower as a tight disk | [Failed earlier](bugs/a-follower-fills-its-disk-with-history.md): it held writers back for a minority. So the request now touches only history |
 | **Delete the files, as a last resort** | Kept, though [rejected twice](bugs/writes-during-a-gap-fill-the-disk.md) before |
 
 **What deleting costs.** Until it has caught up, the replica counts as one that has lost its data. If another disk is lost in that time, the shard needs `recover`, though the survivor had every write at the moment of deleting.
 That was the reason to reject it. But a replica that stays out leaves the shard on two disks with no end, and this leaves it so for one transfer.
-To keep that short, the follower first has the leader shorten its history and save a snapshot. It also costs one election, as any rebuilt replica does.
+To keep that short, the follower first has the leader shorten its history and save a snapshot. In two runs with 18 MB of keys it had that snapshot 1.1 s after deleting. It also costs one election, as any rebuilt replica does.
 
 It checks the majority twice: before it closes its core, and afterwards, when it can acknowledge no more. A peer with a gap does not count, since this replica may be one of the quorum that holds that gap.
 

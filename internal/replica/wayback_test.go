@@ -34,7 +34,7 @@ func TestAFollowerThatAwaitsASnapshotCatchesUpAfterItsGapOnceItIsNeeded(t *testi
 	defer s.disk(stays).slowSnapshots.Store(false)
 	s.disk(late).size.Store(64 << 20)
 	s.disk(late).free.Store(24 << 20)
-	for _, missedMiB := range []int{48, 9} { // it leaps over the first, and has no second leap
+	for _, missedMiB := range []int{48, 12, 6} { // it leaps twice, and the last is too little for that
 		s.stop(late)
 		if s.running[other] == nil {
 			s.start(other)

@@ -32,15 +32,18 @@ func (l *Log) Gap() Gap {
 	return g
 }
 
-// Leap drops the entries after a committed one, and has the log end at a later entry that it does not hold.
+// Leap drops the entries after a committed one, and has the log end at a later entry that it does not hold. A log with a gap can only leap from its head, and further.
 // It keeps roster until the gap closes. Builds before cluster version 10 ignore that, so Require it first, or give none.
 func (l *Log) Leap(after, index, term uint64, roster string) error {
 	return l.edit(func(c *change) error {
-		if c.headEnd != 0 || after < max(c.snapshot.index, 1) || after > l.lastIndexLocked() || index <= after {
+		widens := c.headEnd != 0
+		if widens && (after != c.headEnd || index <= c.base.index) || after < max(c.snapshot.index, 1) || after > l.lastIndexLocked() || index <= after {
 			return fmt.Errorf("cannot leap from entry %d to %d", after, index)
 		}
 		c.headEnd, c.base, c.commit, c.empties = after, entryID{index, term}, index, true
-		c.gapRoster = roster
+		if !widens || roster != "" {
+			c.gapRoster = roster
+		}
 		return nil
 	})
 }

@@ -56,6 +56,25 @@ func TestAGapIsFilledAmongAppendsTruncationsAndPowerCuts(t *testing.T) {
 	}
 }
 
+func TestASecondLeapKeepsOnlyTheHeadAndTheRoster(t *testing.T) {
+	m, l := busyMachine(t)
+	must(t, l.Leap(10, 18, 3, "the members"))
+	appendEntries(t, l, 3, 100, 100)
+	must(t, l.Fill(entriesMessage(11, 3, 100).GetEntries()))
+	if l.Leap(10, 30, 4, "") == nil || l.Leap(11, 18, 3, "") == nil {
+		t.Error("it leaps from inside its head, or no further")
+	}
+	must(t, l.Leap(11, 19, 4, "")) // so entries 19 and 20 were never committed
+	for range 2 {
+		want := Gap{After: 11, AfterTerm: 3, Through: 19, ThroughTerm: 4, Roster: "the members"}
+		if last, _ := l.LastIndex(); l.Gap() != want || last != 19 {
+			t.Errorf("the log ends at %d with %+v", last, l.Gap())
+		}
+		m.reboot()
+		l = m.open(t)
+	}
+}
+
 func TestALogThatGivesUpWhatFollowsItsGapIsLost(t *testing.T) {
 	for name, giveUp := range map[string]func(*Log) error{
 		"dropped":  (*Log).DropAfterGap,

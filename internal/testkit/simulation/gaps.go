@@ -50,6 +50,8 @@ func (p *process) noteGap(before wal.Gap, copied uint64) {
 		if p.note("leap", "replica", p.id); now.Roster != "" {
 			p.note("leap over a change", "replica", p.id)
 		}
+	case now.Through > before.Through:
+		p.note("gap widened", "replica", p.id)
 	case copied != p.log.Standing().Copied:
 		p.note("gap filled by a snapshot", "replica", p.id)
 	default:

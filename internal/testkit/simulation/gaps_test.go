@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestGaps(t *testing.T) {
@@ -30,6 +31,12 @@ func openGaps(w *world) (away []*machine) {
 		killed = append(killed, w.machines[(int(leader.id)-1-i+len(w.machines))%len(w.machines)])
 		away[i].kill()
 	}
+	returnTooLate(w, away, killed)
+	return away
+}
+
+// returnTooLate lets some machines miss writes, and then starts them in place of as many others.
+func returnTooLate(w *world, away, killed []*machine) {
 	w.runFor(3 * time.Second)
 	missed := w.history.lastIndex
 	w.keepsLogFrom = missed // a leap needs the last few entries, and the product keeps 10 s of them unless its disk is crowded
@@ -42,12 +49,35 @@ func openGaps(w *world) (away []*machine) {
 		killed[i].kill()
 		away[i].startAfter(0)
 	}
-	return away
 }
 
 func TestAFailoverDoesNotWaitForWhatAFollowerMissed(t *testing.T) {
 	eachShard(t, func(w *world, seed uint64) {
 		if openGaps(w); !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+			t.Errorf("seed %d: no write succeeds", seed)
+		}
+	})
+}
+
+// The followers with gaps fall behind again while the others are back, and are then needed again.
+func TestAFailoverDoesNotWaitForWhatAFollowerMissedAfterItsGap(t *testing.T) {
+	eachShard(t, func(w *world, seed uint64) {
+		away := openGaps(w)
+		w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+		killed := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.process != nil })
+		for _, m := range w.machines {
+			m.loses = nil
+		}
+		for _, m := range killed {
+			m.startAfter(0)
+		}
+		w.runFor(2 * time.Second)
+		for _, m := range away {
+			m.kill()
+		}
+		w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+		killed = slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.process == nil || m.id == w.leader().id })
+		if returnTooLate(w, away, killed); !w.runUntil(2*time.Second, w.writesSince(w.now)) {
 			t.Errorf("seed %d: no write succeeds", seed)
 		}
 	})
@@ -86,6 +116,33 @@ func fillGaps(w *world) {
 	w.fillsTake = 0
 	w.endFaults()
 	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+}
+
+// The usual faults seldom leave a gap open until its replica is needed again. Here it fills slowly, while absentees take turns.
+func TestWidenedGapsAmongAllFaults(t *testing.T) {
+	runSeeds(t, func(seed uint64, trace io.Writer) (Result, error) {
+		w := newWorld(seed, trace)
+		return play(seed, []*world{w}, func() {
+			size := pick(w, 3, 3, 5)
+			w.inflightBytes, w.network.ordersInCalm = 4<<10, true
+			w.start(size, size)
+			w.awaitRecovery()
+			openGaps(w)
+			w.runFor(time.Second)
+			for _, m := range w.machines {
+				m.loses = nil
+				m.startAfter(0)
+			}
+			w.fillsTake = pick(w, 20*time.Millisecond, 200*time.Millisecond, 2*time.Second)
+			w.swapAbsentees(nil)
+			w.runFor(4 * time.Second)
+			p := &plan{world: w, kinds: faultKinds, gap: 500 * time.Millisecond, span: 2 * time.Second}
+			p.strike()
+			w.runFor(4 * time.Second)
+			w.endFaults()
+			w.awaitRecovery()
+		})
+	}, "gap widened")
 }
 
 // The usual faults seldom leave a replica with a gap and the longest log. Here they begin just then.
@@ -221,6 +278,40 @@ func TestLeapsOverChangesAmongAllFaults(t *testing.T) {
 			w.awaitRecovery()
 		})
 	}, "leap over a change", "start with a change in a gap", "gap filled by entries", "gap filled by a snapshot")
+}
+
+func TestAFailoverAfterAMoveThatWasMissedBehindAGap(t *testing.T) {
+	w := newWorld(1, nil)
+	t.Cleanup(w.stop)
+	w.addMachines(4)
+	w.start(3, 3)
+	w.awaitRecovery()
+	away := w.machines[:1]
+	other := func() []*machine {
+		return slices.DeleteFunc(slices.Clone(w.machines[1:3]), func(m *machine) bool { return m.id == w.leader().id })
+	}
+	away[0].kill()
+	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+	returnTooLate(w, away, other())
+	w.require(recoveryLimit, "no write succeeds", w.writesSince(w.now))
+	for _, m := range w.machines[:3] {
+		m.loses = nil
+		m.startAfter(0)
+	}
+	w.runFor(2 * time.Second)
+	away[0].kill()
+	w.moveFirstSeatTo(w.machines[3]) // as healing would; no other move begins while a voter has a gap
+	w.awaitRoster(func(r roster.Roster) bool { return len(r.Members) == 4 })
+	returnTooLate(w, away, other())
+	var stalled error
+	if !w.runUntil(2*time.Second, w.writesSince(w.now)) {
+		stalled = errors.New("no write succeeds until the follower has all that it missed")
+	}
+	if away[0].process.log.Gap().After == 0 {
+		t.Fatal("the follower has no gap")
+	}
+	knownbug.Shows(t, "A failover waits for a follower that has missed a change of members while it still lacked older entries", stalled)
+	fillGaps(w)
 }
 
 func TestARecoveryKeepsWhatCameBeforeAGap(t *testing.T) {
