@@ -16,7 +16,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 )
 
-// Each library is sent what it is known to report to its caller, and nothing that stops its other watches.
+// Each library is sent what it is known to report to its caller, and only what is true.
 func TestEveryLibraryIsToldOfARefusedWatch(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}, {name: other, replicas: 1, prefixes: [/other/]}]"})

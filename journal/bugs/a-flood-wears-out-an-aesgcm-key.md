@@ -17,3 +17,4 @@ Renewals are never stopped for it: the apiservers would make just as many.
 **Test.** `TestAnAESGCMKeyThatEventsHaveWornOutIsRefused`.
 
 **Cost.** With `aesgcm`, each probe of Events reads one key of the default shard. A restore or recovery leaps in revisions, which looks like wear, and asks for a rotation that may not be needed. Writes from before the first gateway of this release are not counted.
+Nor are those under an earlier name of the same secret.

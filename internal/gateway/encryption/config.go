@@ -6,11 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/util/validation/field"
 	"k8s.io/apimachinery/pkg/util/yaml"
+	apiserverapi "k8s.io/apiserver/pkg/apis/apiserver"
 	apiserver "k8s.io/apiserver/pkg/apis/apiserver/v1"
+	"k8s.io/apiserver/pkg/apis/apiserver/validation"
 	"k8s.io/apiserver/pkg/server/healthz"
 	"k8s.io/apiserver/pkg/server/options/encryptionconfig"
 	"k8s.io/apiserver/pkg/storage/value"
@@ -18,11 +22,13 @@ import (
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
+const reloads = true // which also gives all KMS plugins one health check
+
 // A config is one reading of the file.
 type config struct {
 	text    []byte
 	keys    map[schema.GroupResource]keySource // of the resources that are encrypted
-	refusal error                              // the library's, which leaves no key usable
+	refusal error                              // the library's, after which no key is usable
 	close   context.CancelFunc                 // ends its connections to KMS plugins
 }
 
@@ -43,6 +49,7 @@ func loadConfig(ctx context.Context, path string, text []byte, resources []schem
 		return nil, errors.New(path + " is not an EncryptionConfiguration") // a parser's own error could quote a key
 	}
 	apiserver.SetObjectDefaults_EncryptionConfiguration(&file)
+	err = validateButForBlankSecrets(&file) // also if it encrypts neither resource, which may be a slip
 	ctx, stop := context.WithCancel(ctx)
 	c := &config{text: text, keys: map[schema.GroupResource]keySource{}, close: stop}
 	var loaded *encryptionconfig.EncryptionConfiguration
@@ -64,8 +71,23 @@ func loadConfig(ctx context.Context, path string, text []byte, resources []schem
 	return c, nil
 }
 
+// validateButForBlankSecrets applies the library's rules. A gateway that needs no key may have none. The error shows no secret.
+func validateButForBlankSecrets(file *apiserver.EncryptionConfiguration) error {
+	var internal apiserverapi.EncryptionConfiguration
+	err := apiserver.Convert_v1_EncryptionConfiguration_To_apiserver_EncryptionConfiguration(file, &internal, nil)
+	if err != nil {
+		return err
+	}
+	return validation.ValidateEncryptionConfiguration(&internal, reloads).Filter(func(err error) bool {
+		fault, _ := errors.AsType[*field.Error](err)
+		if _, hasKeys := fault.BadValue.(apiserverapi.ProviderConfiguration); hasKeys {
+			fault.BadValue = field.OmitValueType{}
+		}
+		return fault.Type == field.ErrorTypeRequired && strings.HasSuffix(fault.Field, ".secret")
+	}).ToAggregate()
+}
+
 func load(ctx context.Context, path string) (*encryptionconfig.EncryptionConfiguration, error) {
-	const reloads = true // which also gives all KMS plugins one health check
 	loaded, err := encryptionconfig.LoadEncryptionConfig(ctx, path, reloads, "keyspace-gateway")
 	if err == nil {
 		go keepChecking(ctx, loaded.HealthChecks[0])

@@ -185,6 +185,30 @@ func TestAFileThatTheLibraryRefusesLeavesTheLastKey(t *testing.T) {
 	}
 }
 
+func TestASlipThatHidesTheResourceLeavesTheLastKey(t *testing.T) {
+	r, good := newRig(t), static("aescbc", "a", secretA)
+	for _, c := range []struct {
+		resource  string
+		providers []string
+		taken     bool
+	}{
+		{"Events", []string{good}, false},
+		{"events", []string{"{identity: {}}", static("aescbc", "a", secretA[4:])}, false},
+		{"events", []string{"{identity: {}, " + good[1:]}, false},
+		{"events", []string{"{identity: {}}", static("aescbc", "a", "")}, true},
+		{"secrets", []string{static("aescbc", "a", "")}, true},
+	} {
+		r.configure("events", good)
+		keys := r.open()
+		r.configure(c.resource, c.providers...)
+		err := keys.reload(t.Context())
+		keys.publish()
+		if key := must(keys.Key(events)); (err == nil) != c.taken || (key == nil) != c.taken || strings.Contains(fmt.Sprint(err), secretA[4:]) {
+			t.Errorf("%+v gave %v, and the key %v", c, err, key)
+		}
+	}
+}
+
 func TestBlankKeysMatterOnlyIfTheResourceIsEncrypted(t *testing.T) {
 	r := newRig(t)
 	for resource, usable := range map[string]bool{"secrets": true, "*.apps": true, "events": false, "*.": false} {
