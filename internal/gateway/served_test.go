@@ -193,7 +193,7 @@ func TestASlowWatcherDelaysNobodyAndIsEndedAfterAWholeEvent(t *testing.T) {
 		t.Errorf("the room is %.0f%% full", 100*full)
 	}
 	last := firstVersion
-	for kind, version := slow.next(); kind != "END"; kind, version = slow.next() {
+	for kind, version := slow.nextUpTo(last + 1); kind != "END"; kind, version = slow.nextUpTo(last + 1) {
 		last++
 		if kind != "MODIFIED" || version != last {
 			t.Fatalf("the slow watcher gets %s at %d, in place of event %d", kind, version, last)

@@ -249,9 +249,22 @@ func (w watchReader) next() (kind string, version int) {
 	return event.Type, event.Object.Metadata.ResourceVersion
 }
 
+// nextUpTo is next, but passes the bookmarks before a version. One falls due in any watch that lasts 30 s, as they do on starved cores.
+func (w watchReader) nextUpTo(wanted int) (kind string, version int) {
+	for {
+		if kind, version = w.next(); kind != "BOOKMARK" || version >= wanted {
+			return kind, version
+		}
+	}
+}
+
 func (w watchReader) want(t testing.TB, kind string, version int) {
 	t.Helper()
-	gotKind, gotVersion := w.next()
+	passed := 0
+	if kind == "MODIFIED" {
+		passed = version
+	}
+	gotKind, gotVersion := w.nextUpTo(passed)
 	if gotKind != kind || gotVersion != version {
 		t.Fatalf("the watch brings %s at %d, not %s at %d", gotKind, gotVersion, kind, version)
 	}
