@@ -45,7 +45,8 @@ func retune(largeReplica bool, current int) {
 		debug.SetGCPercent(percent)
 		current = percent
 	}
-	runtime.AddCleanup(new(*byte), func(current int) { retune(largeReplica, current) }, current)
+	// A cleanup would not do. Go 1.26 queues it on a processor, where it stays if GOMAXPROCS falls: see TestTuningGoesOnWhileThreadsComeAndGo.
+	runtime.SetFinalizer(new(*byte), func(**byte) { retune(largeReplica, current) })
 }
 
 func gcPercent(largeReplica bool, liveBytes, scannedBytes uint64) int {
