@@ -150,7 +150,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 
 // eachLease yields leases in steps, from an ID up, until yield returns false.
 func (x *execution) eachLease(from int64, yield func(lease) bool) {
-	const stepLeases = 4096
+	const stepLeases = 256 // each is a miss of the cache, and the writer waits for the step
 	for more := true; more && !x.store.closed && x.gaveUp == shardapi.OK; x.pause() {
 		seen := 0
 		more = false
@@ -172,6 +172,8 @@ func (x *execution) listLeases() shardapi.Code {
 		return shardapi.Underpriced
 	}
 	var owned []expiry
+	leases := x.store.leases.byID.Len()
+	x.unlocked(func() { owned = make([]expiry, 0, leases+leases/16) })
 	x.eachLease(math.MinInt64, func(l lease) bool {
 		if !l.isPart() && !l.closed {
 			owned = append(owned, expiry{l.deadline, l.id})
@@ -183,8 +185,9 @@ func (x *execution) listLeases() shardapi.Code {
 	}
 	x.unlocked(func() {
 		slices.SortFunc(owned, func(a, b expiry) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id)) })
+		var status [11]byte
+		x.reserve(int64(len(owned) * (2 + len(status))))
 		for _, l := range owned {
-			var status [11]byte
 			x.out = etcdwire.AppendBytes(x.out, 2, etcdwire.AppendInt(status[:0], 1, l.id))
 		}
 	})
