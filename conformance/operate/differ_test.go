@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -26,28 +27,32 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// The values that a key has had in a replica that differs, from revision 2 on. In the others all were "right".
-var wrongNow, wrongBefore = []string{"right", "wrong"}, []string{"wrong", "right"}
+// The TTLs of a lease in replicas that differ. No digest covers leases, so they go on differing until a test compares them.
+const (
+	leaseID                      = 7
+	rightTTL, wrongTTL, worseTTL = 3600, 7200, 9000
+)
 
-// foundDiffering restarts a cluster's default shard with one key, which has had other values in some replicas.
-func foundDiffering(t *testing.T, c *harness.Cluster, values []string, odd ...string) {
-	byReplica := map[string][]string{}
+// foundDiffering restarts a cluster's default shard with one lease, which has wrongTTL in some replicas.
+func foundDiffering(t *testing.T, c *harness.Cluster, odd ...string) {
+	byReplica := map[string]int64{}
 	for _, id := range odd {
-		byReplica[id] = values
+		byReplica[id] = wrongTTL
 	}
-	foundWithValues(t, c, byReplica)
+	foundWithTTLs(t, c, byReplica)
 }
 
-func foundWithValues(t *testing.T, c *harness.Cluster, odd map[string][]string) {
+func foundWithTTLs(t *testing.T, c *harness.Cluster, odd map[string]int64) {
 	foundEach(t, c, func(id string, store *state.Store) {
-		values := odd[id]
-		if values == nil {
-			values = []string{"right", "right"}
-		}
-		for _, value := range values {
-			applyTo(t, store, shardapi.OpPut, &pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
-		}
+		applyTo(t, store, shardapi.OpLeaseGrant, &pb.LeaseGrantRequest{ID: leaseID, TTL: cmp.Or(odd[id], rightTTL)})
 	})
+}
+
+// renewedTTL asks the leader, since a renewal is a write.
+func renewedTTL(t *testing.T, client *clientv3.Client) int64 {
+	reply, err := client.KeepAliveOnce(patient(t), leaseID)
+	check(t, err)
+	return reply.TTL
 }
 
 func applyTo(t *testing.T, store *state.Store, op shardapi.Op, request proto.Message) {
@@ -86,10 +91,28 @@ func valueAt(t *testing.T, client *clientv3.Client, revision int64) string {
 
 func TestAReplicaWhoseKeysDifferIsRebuiltUnasked(t *testing.T) {
 	t.Parallel()
+	expectRebuiltUnasked(t, 3)
+}
+
+func TestAReplicaWhoseHistoryDiffersIsRebuiltUnasked(t *testing.T) {
+	t.Parallel()
+	expectRebuiltUnasked(t, 2)
+}
+
+// expectRebuiltUnasked writes a key at revisions 2 and 3, one of them wrongly in one replica.
+func expectRebuiltUnasked(t *testing.T, wrongAt int64) {
 	for _, odd := range []string{"default-1", "default-2"} { // the first is the best leader
 		t.Run(odd, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Config: small})
-			foundDiffering(t, c, wrongNow, odd)
+			foundEach(t, c, func(id string, store *state.Store) {
+				for _, revision := range []int64{2, 3} {
+					value := "right"
+					if id == odd && revision == wrongAt {
+						value = "wrong"
+					}
+					applyTo(t, store, shardapi.OpPut, &pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
+				}
+			})
 			client := c.Client("")
 			finish := counters(t, client)
 			c.WaitFor("it to be rebuilt", func(s adminapi.Status) bool {
@@ -97,7 +120,7 @@ func TestAReplicaWhoseKeysDifferIsRebuiltUnasked(t *testing.T) {
 				return strings.Contains(after, "voting again") && s.Ready()
 			})
 			run(t, c, "move-leader", odd, "--dir", c.Dir)
-			if got := valueAt(t, client, 3); got != "right" {
+			if got := valueAt(t, client, wrongAt); got != "right" {
 				t.Errorf("the key is %q", got)
 			}
 			finish()
@@ -112,15 +135,15 @@ func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 	for role, leader := range map[string]string{"follower": "default-1", "leader": odd} {
 		t.Run(role, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Config: small})
-			foundDiffering(t, c, wrongBefore, odd)
+			foundDiffering(t, c, odd)
 			client := c.Client("")
 			finish := counters(t, client)
 			run(t, c, "move-leader", leader, "--dir", c.Dir)
 			refused(t, c, odd+" has set its files aside", "check", "default", "--dir", c.Dir)
 			awaitAgreement(c)
 			run(t, c, "move-leader", odd, "--dir", c.Dir)
-			if got := valueAt(t, client, 2); got != "right" {
-				t.Errorf("the key was %q", got)
+			if got := renewedTTL(t, client); got != rightTTL {
+				t.Errorf("the TTL is %d", got)
 			}
 			finish()
 		})
@@ -131,15 +154,14 @@ func TestAReplicaThatDiffersServesUntilItIsCompared(t *testing.T) {
 	t.Parallel()
 	const odd = "default-2"
 	c := harness.Start(t, harness.Options{Config: small})
-	foundDiffering(t, c, wrongBefore, odd)
-	value := valueFrom(t, c, odd, 2)
-	if value != wrongBefore[0] {
-		t.Errorf("%s answered %q, but the manual says that it goes by its own history", odd, value)
+	foundDiffering(t, c, odd)
+	if ttl := ttlFrom(t, c, odd); ttl != wrongTTL {
+		t.Errorf("%s answered %d, but the manual says that it goes by its own state", odd, ttl)
 	}
 }
 
-// valueFrom is valueAt under one leader, though a busy machine may cost that the lead.
-func valueFrom(t *testing.T, c *harness.Cluster, leader string, revision int64) (value string) {
+// ttlFrom is renewedTTL under one leader, though a busy machine may cost that the lead.
+func ttlFrom(t *testing.T, c *harness.Cluster, leader string) (ttl int64) {
 	client := c.Client("")
 	reign := func() uint64 {
 		for _, r := range harness.Shard(c.Status(), "default").Replicas {
@@ -152,10 +174,10 @@ func valueFrom(t *testing.T, c *harness.Cluster, leader string, revision int64) 
 	c.WaitFor(leader+" to lead throughout a call", func(adminapi.Status) bool {
 		run(t, c, "move-leader", leader, "--dir", c.Dir)
 		term := reign()
-		value = valueAt(t, client, revision)
+		ttl = renewedTTL(t, client)
 		return term != 0 && reign() == term
 	})
-	return value
+	return ttl
 }
 
 // expectNoAnswer requires that the default shard answers no kind of request.
@@ -185,12 +207,12 @@ func awaitAgreement(c *harness.Cluster) {
 	c.WaitReady()
 }
 
-// Each replica has had another history.
+// Each replica has another TTL.
 func TestAShardWithNoMajorityAnswersNobodyUntilAnOperatorChooses(t *testing.T) {
 	t.Parallel()
 	const odd, sound = "default-1", "default-2" // the first is the best leader
 	c := harness.Start(t, harness.Options{Config: small})
-	foundWithValues(t, c, map[string][]string{odd: wrongBefore, "default-3": {"worse", "right"}})
+	foundWithTTLs(t, c, map[string]int64{odd: wrongTTL, "default-3": worseTTL})
 	client := c.Client("")
 	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
 	c.Kill(odd)
@@ -198,13 +220,13 @@ func TestAShardWithNoMajorityAnswersNobodyUntilAnOperatorChooses(t *testing.T) {
 	expectNoAnswer(t, client, "key")
 
 	run(t, c, "check", "--trust", sound, "--dir", c.Dir)
-	if got := valueAt(t, client, 2); got != "right" {
-		t.Errorf("the key was %q", got)
+	if got := renewedTTL(t, client); got != rightTTL {
+		t.Errorf("the TTL is %d", got)
 	}
 	awaitAgreement(c)
 	run(t, c, "move-leader", odd, "--dir", c.Dir)
-	if got := valueAt(t, client, 2); got != "right" {
-		t.Errorf("after its rebuilding, %s says that the key was %q", odd, got)
+	if got := renewedTTL(t, client); got != rightTTL {
+		t.Errorf("after its rebuilding, %s says that the TTL is %d", odd, got)
 	}
 }
 
@@ -221,7 +243,7 @@ func TestOneReplicaAgainstOneAnswersNobodyUntilTheThirdIsBack(t *testing.T) {
 	t.Parallel()
 	const odd, away = "default-1", "default-3"
 	c := harness.Start(t, harness.Options{Config: small, Args: []string{"--no-restart"}})
-	foundDiffering(t, c, wrongBefore, odd)
+	foundDiffering(t, c, odd)
 	client, argv := c.Client(""), harness.Find(c.WaitReady(), away).Argv
 	c.Kill(away)
 	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
@@ -230,8 +252,8 @@ func TestOneReplicaAgainstOneAnswersNobodyUntilTheThirdIsBack(t *testing.T) {
 
 	c.Spawn(argv...)
 	c.WaitFor("the shard to serve unasked", func(s adminapi.Status) bool { return harness.Shard(s, "default").Committing })
-	if got := valueAt(t, client, 2); got != "right" {
-		t.Errorf("the key was %q", got)
+	if got := renewedTTL(t, client); got != rightTTL {
+		t.Errorf("the TTL is %d", got)
 	}
 }
 
@@ -239,14 +261,14 @@ func TestAnOutvotedReplicaServesNothingWhileItCannotBeRebuilt(t *testing.T) {
 	t.Parallel()
 	const odd, away = "default-1", "default-5"
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n", Args: []string{"--no-restart"}})
-	foundDiffering(t, c, wrongBefore, odd)
+	foundDiffering(t, c, odd)
 	run(t, c, "move-leader", odd, "--dir", c.Dir)
 	c.Kill(away)
 	refused(t, c, "differing from the rest of default: "+odd, "check", "default", "--dir", c.Dir)
 	for range 3 {
 		refused(t, c, odd+" cannot lead", "move-leader", odd, "--dir", c.Dir)
-		if got := valueAt(t, c.Client(""), 2); got != "right" {
-			t.Fatalf("the key was %q", got)
+		if got := renewedTTL(t, c.Client("")); got != rightTTL {
+			t.Fatalf("the TTL is %d", got)
 		}
 	}
 }
@@ -255,7 +277,7 @@ func TestAReplicaThatNobodyBacksSendsNoSnapshot(t *testing.T) {
 	t.Parallel()
 	const odd, sound, emptied = "default-1", "default-2", "default-3"
 	c := harness.Start(t, harness.Options{Config: small})
-	foundWithValues(t, c, map[string][]string{odd: wrongBefore, emptied: {"worse", "right"}})
+	foundWithTTLs(t, c, map[string]int64{odd: wrongTTL, emptied: worseTTL})
 	dir := harness.Shard(c.WaitReady(), "default").Replicas[2].DataDir
 	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
 	c.Pause(emptied)
@@ -268,8 +290,8 @@ func TestAReplicaThatNobodyBacksSendsNoSnapshot(t *testing.T) {
 	}
 	run(t, c, "check", "--trust", sound, "--dir", c.Dir)
 	awaitAgreement(c)
-	if got := valueAt(t, c.Client(""), 2); got != "right" {
-		t.Errorf("the key was %q", got)
+	if got := renewedTTL(t, c.Client("")); got != rightTTL {
+		t.Errorf("the TTL is %d", got)
 	}
 }
 
@@ -345,7 +367,7 @@ func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
 	const follower, leader = "default-2", "default-4"
 	for range 3 {
 		c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n"})
-		foundDiffering(t, c, wrongBefore, follower, leader)
+		foundDiffering(t, c, follower, leader)
 		run(t, c, "move-leader", leader, "--dir", c.Dir)
 		out, err := c.Run("check", "default", "--dir", c.Dir)
 		if !strings.Contains(c.Log(leader), `msg="replicas differ"`) && err != nil && strings.Contains(out, follower+" has set its files aside") {
@@ -364,7 +386,7 @@ func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
 	t.Parallel()
 	const odd, sound, emptied = "default-1", "default-2", "default-3"
 	c := harness.Start(t, harness.Options{Config: small})
-	foundDiffering(t, c, wrongBefore, odd)
+	foundDiffering(t, c, odd)
 	run(t, c, "move-leader", odd, "--dir", c.Dir)
 	dir := harness.Shard(c.WaitReady(), "default").Replicas[2].DataDir
 	c.Pause(emptied)

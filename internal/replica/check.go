@@ -57,6 +57,10 @@ type comparer struct {
 	digests chan toldDigest
 	turn    sync.Mutex                       // the state keeps one checkpoint, so there is one comparison at a time
 	unsent  atomic.Pointer[shardapi.Command] // for the leader's next entry
+
+	teller         historyTeller // belongs to the caller of tellDigest
+	histories      chan toldDigest
+	historyInDoubt atomic.Bool // until a comparison has been made
 }
 
 // A difference is what a comparison found.
@@ -66,7 +70,7 @@ type difference struct {
 }
 
 func newComparer(c *core) *comparer {
-	return &comparer{core: c, digests: make(chan toldDigest, len(c.self.Shard.Replicas))}
+	return &comparer{core: c, digests: make(chan toldDigest, len(c.self.Shard.Replicas)), histories: make(chan toldDigest, unjudgedHistories)}
 }
 
 // suspended reports whether this replica may not serve.
@@ -90,9 +94,10 @@ func (c *comparer) loop() {
 		if !c.leading() {
 			continue
 		}
-		began := c.now()
+		began, historyWasInDoubt := c.now(), c.historyInDoubt.Swap(false)
 		if _, err := c.check(c.ctx, ""); err != nil && c.ctx.Err() == nil {
 			c.Log.Warn("could not compare the replicas", "error", err)
+			c.historyInDoubt.CompareAndSwap(false, historyWasInDoubt)
 		}
 		if c.suspended() { // the shard serves nothing meanwhile
 			rest = firstRest

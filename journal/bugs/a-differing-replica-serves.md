@@ -31,12 +31,14 @@ A sound replica that falls behind the log of a leader that differs still takes i
 
 **Serving after a comparison is fixed.** A replica served on while a peer was down, or no majority agreed. [A verdict in the log](../a-verdict-in-the-log.md) now suspends it, also from sending a snapshot.
 
+**History that differs is found in seconds too.** A later review of the proofs found that its 45 minutes had none. [A digest of history](../a-digest-of-history.md) closes that, and lists what stays.
+
 **Still open.**
 
 | A replica serves on | What it would take |
 |---|---|
 | For about a second, and for as long as the shard takes to hash | The wait above, and the same before a follower serves a revision |
-| Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
+| Until the next round, if only its TTL leases differ | A sum over leases at each place in the log |
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.
 
@@ -46,5 +48,5 @@ So a peer must confirm each answer's content. Serializable reads with the peers 
 Checksums do stop [a fault after the write](what-is-spoilt-in-memory-decides-an-answer.md), which is nearly all of the time that data is exposed.
 
 **Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
-The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug, every time.
+The tests of `keyspace check` spoil only a TTL lease, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersServesUntilItIsCompared`, which shows the rest, every time.
 For copies: `TestACopyOfAReplicaThatDiffersOutvotesNobody`, `TestACopyHasNoVoteUntilAllReplicasWereAlike` and `TestOnlyReplicasThatAnIndependentMajorityBacksMayServe`.

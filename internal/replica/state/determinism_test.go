@@ -107,6 +107,7 @@ func TestReplicasAgree(t *testing.T) {
 				op, body := randomRead(r)
 				for _, other := range []*shard{restored, quiet, repeated, ahead} {
 					same(t, "digest", other.Stats().Sum, plain.Stats().Sum)
+					same(t, "digest of history", other.historyDigest(), plain.historyDigest())
 					same(t, fmt.Sprint("read ", op), other.Read(op, body, nil), plain.Read(op, body, nil))
 				}
 			}
