@@ -182,7 +182,8 @@ func (e *etcd) timedLeases(ctx context.Context, mayRenew func(id int64) bool) (l
 		}
 		// etcd rounds the time down, and a lease must never end early.
 		lease := shardapi.LoadedLease{ID: int64(l.ID), TTL: left.GrantedTTL, Remaining: time.Duration(max(left.TTL+1, 0)) * time.Second}
-		if mayRenew(lease.ID) && left.TTL >= 0 {
+		// One that has run out is no exception: the fence stops its revocation, and etcd's next leader gives it its whole TTL (lessor.Promote).
+		if mayRenew(lease.ID) {
 			lease.Remaining = time.Duration(left.GrantedTTL)*time.Second + timeToMove
 		}
 		mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -29,15 +30,20 @@ func (m *laggingMember) LeaseLeases(context.Context, *pb.LeaseLeasesRequest) (*p
 	return &pb.LeaseLeasesResponse{Header: &pb.ResponseHeader{MemberId: m.id}, Leases: []*pb.LeaseStatus{{ID: m.listed.Load()}}}, nil
 }
 
-func TestLeasesAreListedByAMemberThatHasCaughtUp(t *testing.T) {
-	var granted atomic.Int64
+type fakeMember interface {
+	pb.KVServer
+	pb.LeaseServer
+}
+
+// etcdOf serves some members, and connects to them as to one etcd.
+func etcdOf(t *testing.T, members ...fakeMember) *etcd {
 	var config Etcds
-	for id := range uint64(3) {
+	for _, member := range members {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
 		}
-		server, member := grpc.NewServer(), &laggingMember{id: id + 1, granted: &granted, listed: new(atomic.Int64)}
+		server := grpc.NewServer()
 		pb.RegisterKVServer(server, member)
 		pb.RegisterLeaseServer(server, member)
 		go func() { _ = server.Serve(listener) }()
@@ -48,11 +54,39 @@ func TestLeasesAreListedByAMemberThatHasCaughtUp(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer etcds.close()
+	t.Cleanup(etcds.close)
+	return etcds.all[0]
+}
+
+func TestLeasesAreListedByAMemberThatHasCaughtUp(t *testing.T) {
+	var granted atomic.Int64
+	var members []fakeMember
+	for id := range uint64(3) {
+		members = append(members, &laggingMember{id: id + 1, granted: &granted, listed: new(atomic.Int64)})
+	}
+	source := etcdOf(t, members...)
 	for range 30 {
 		newest := granted.Add(1)
-		if listed, err := etcds.all[0].currentLeases(t.Context()); err != nil || int64(listed[0].ID) != newest {
+		if listed, err := source.currentLeases(t.Context()); err != nil || int64(listed[0].ID) != newest {
 			t.Fatalf("after lease %d was granted, the list is %v, with the error %v", newest, listed, err)
+		}
+	}
+}
+
+// An overdueMember is a fenced etcd with a lease of 10 s that has run out, and that it cannot revoke.
+type overdueMember struct{ laggingMember }
+
+func (*overdueMember) LeaseTimeToLive(_ context.Context, r *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	return &pb.LeaseTimeToLiveResponse{Header: &pb.ResponseHeader{}, ID: r.ID, TTL: -3, GrantedTTL: 10}, nil
+}
+
+func TestALeaseThatRanOutBehindTheFenceOutlastsItsRenewals(t *testing.T) {
+	member := &overdueMember{laggingMember{id: 1, granted: new(atomic.Int64), listed: new(atomic.Int64)}}
+	source := etcdOf(t, member)
+	for renewable, want := range map[bool]time.Duration{true: 10*time.Second + timeToMove, false: 0} {
+		leases, err := source.timedLeases(t.Context(), func(int64) bool { return renewable })
+		if err != nil || len(leases) != 1 || leases[0].Remaining != want {
+			t.Errorf("renewable %v: got %+v and the error %v, want one lease with %v left", renewable, leases, err, want)
 		}
 	}
 }
