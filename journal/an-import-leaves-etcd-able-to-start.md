@@ -70,5 +70,6 @@ It also holds when a service manager or a restored manifest starts etcd. The com
 etcd 3.4.16, 3.5.21, 3.6.4 and 3.7.4 each exited with status 1, and served a leased key once the folder was gone. 3.7.4 did so with three members too.
 The check is a remnant of etcd's old proxy mode, so a later release may drop it. The test would show that.
 
-**Test.** `TestAnEtcdThatIsStartedAfterAnImportServesOldKeysUnlessItsFolderIsMarked` replaces the expected failure. It checks the step, the limit, and the way back with a leased key.
+**Test.** `TestAnEtcdThatIsStartedAfterAnImportServesOldKeysUnlessItsFolderIsMarked` checks the step, and the way back with a leased key.
+For a while it also demanded the old key, as if that were a proven limit. It is a trade, so the bug is open, and that one read is an expected failure again.
 `TestAnImportThatEndsInItsWaitLeavesEtcdInService` holds the rule that disabling would break.

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
@@ -120,7 +122,7 @@ func TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop(t *testing.T) {
 	}
 }
 
-// The manual states this limit, how to avoid it, and the way back that it pays for.
+// The manual states this bug, how to avoid it, and the way back that it pays for.
 func TestAnEtcdThatIsStartedAfterAnImportServesOldKeysUnlessItsFolderIsMarked(t *testing.T) {
 	t.Parallel()
 	cluster, data := start(t, small), filepath.Join(t.TempDir(), "etcd")
@@ -149,9 +151,15 @@ func TestAnEtcdThatIsStartedAfterAnImportServesOldKeysUnlessItsFolderIsMarked(t 
 
 	must(0, os.Remove(mark))(t)
 	restart()
-	if got := must(old.Get(t.Context(), "/a"))(t).Kvs; len(got) != 1 || string(got[0].Value) != "old" {
-		t.Errorf("etcd served %v, and the manual says that it serves the old key", got)
+	var stale error
+	if got := must(old.Get(t.Context(), "/a"))(t).Kvs; len(got) != 1 {
+		t.Errorf("etcd has lost its key: it served %v", got)
+	} else if value := string(got[0].Value); value == "old" {
+		stale = errors.New("a linearizable get returned a value that the new cluster has overwritten")
+	} else if value != "new" {
+		t.Errorf("etcd served %q, which nobody wrote", value)
 	}
+	knownbug.Shows(t, "an etcd that is started after an import serves old keys", stale)
 	if single(old).writable(t) {
 		t.Error("both stores take writes")
 	}
