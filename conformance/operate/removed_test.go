@@ -202,6 +202,25 @@ func TestARemovedMachineIsShutOutWhateverItsCertificateIsNamed(t *testing.T) {
 	}
 }
 
+// Nothing tells a new box at an old address from a machine that has only been renamed, but for the certificate that it presents.
+func TestAMachineWhoseAddressAnotherTakesIsShutOut(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	for _, name := range []string{"a", "b", "c"} {
+		g.start(name, "--init")
+	}
+	g.waitWhole()
+	old := credentials(t, g.certs, "peer-a")
+	g.wipe("a")
+	write(t, g.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:", "host/a", "host/d").Replace(read(t, g.ConfigFile)))
+	g.prepare()
+	g.start("d")
+	g.apply()
+	g.waitWhole()
+	g.everywhere(old, false)
+	g.everywhere(credentials(t, g.certs, "peer-d"), true)
+}
+
 func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 	t.Parallel()
 	g := planWithTLS(t)

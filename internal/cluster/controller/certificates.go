@@ -10,13 +10,22 @@ import (
 // A certificate is shut out by its common name. `keyspace certs` gives each machine its own name, but an operator's
 // certificates can have any. A machine is often dead when it is dropped, so the catalog records those names beforehand.
 
-// recordCertificates keeps State.Certificates up to date.
+// recordCertificates keeps State.Certificates up to date. A name that a machine no longer presents is shut out,
+// since another box may have taken the machine's name or address, and the old one still have its key.
 func (r *round) recordCertificates() {
 	names, differs := map[string]string{}, false
+	var former []string
 	for _, m := range r.File.Machines {
-		if name := r.certificateOf(m.Name); name != "" {
+		name := r.certificateOf(m.Name)
+		if name != "" {
 			names[m.Name], differs = name, differs || name != m.Name
 		}
+		if was := r.State.Certificates[m.Name]; was != "" && was != name && r.File.Machine(was) == nil {
+			former = append(former, was)
+		}
+	}
+	if len(former) > 0 {
+		r.edit().Removed = r.unused(slices.Concat(r.State.Removed, former), nil)
 	}
 	if !differs {
 		names = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -117,6 +118,14 @@ func followMachines(next *catalog.State, from, to *topology.Cluster) {
 	for i, v := range next.Voters {
 		if to.Machine(v.Machine) == nil && from.Machine(v.Machine) != nil {
 			next.Voters[i].Machine = to.MachineAt(from.Machine(v.Machine).AdminAddress).Name
+		}
+	}
+	for _, m := range from.Machines {
+		if successor := to.MachineAt(m.AdminAddress); to.Machine(m.Name) == nil && successor != nil { // see recordCertificates
+			inherited := map[string]string{}
+			maps.Copy(inherited, next.Certificates)
+			inherited[successor.Name] = cmp.Or(inherited[m.Name], m.Name)
+			next.Certificates = inherited
 		}
 	}
 	renumbered := slices.Clone(next.Renumbered)

@@ -34,6 +34,21 @@ func (s *session) checkCanShutOut(target *topology.Cluster) error {
 	return errors.Join(open...)
 }
 
+// tellOfReusedNames names each machine that gets another name or address, and so may be a new box, if the old box's certificate cannot be shut out.
+// The command does not fail for that, since it is a step in a shard's recovery.
+func (s *session) tellOfReusedNames(target *topology.Cluster) {
+	for _, m := range s.cluster.Machines {
+		successor := cmp.Or(target.Machine(m.Name), target.MachineAt(m.AdminAddress))
+		if s.client.Trust == nil || successor == nil || !s.runs(successor.Name) || successor.Name == m.Name && successor.Host == m.Host {
+			continue
+		}
+		if was := cmp.Or(s.state.Certificates[m.Name], m.Name); was == s.certificateOf(successor.Name) || target.Machine(was) != nil {
+			s.say("whoever has the old key of %s keeps a peer's rights, since the name %q stays in use: "+
+				"if a box that has left may still have that key, replace the authority, as docs/security.md says", m.Name, was)
+		}
+	}
+}
+
 // certificateOf returns the common name that a machine last presented, or "" if that is not known.
 func (s *session) certificateOf(machine string) string {
 	return cmp.Or(s.supervisors[machine].Certificate, s.state.Certificates[machine])
