@@ -31,5 +31,5 @@ A router that for 15 s hears no leader, and too few supervisors, answers no seri
 ## What is left
 
 - The admin ports of a machine that was dropped while cut off go by their last list of who is shut out. They cannot lapse, since `recover` needs them when there is no quorum. They hold only what that machine's disk does.
-- A router beside a shard's only replica always hears a leader. That shard cannot move without its machine, other than by a recovery or a restore.
+- A router beside a shard's only replica always heard a leader. [That is fixed](bugs/a-router-beside-an-only-replica.md), but for reads and writes of that shard itself.
 - If every process restarted within those 21 s, none remembered the drop. [That is fixed](bugs/a-denial-did-not-wait-after-restarts.md).

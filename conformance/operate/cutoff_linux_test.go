@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/tenure"
 )
 
@@ -103,6 +105,29 @@ func TestARoutersRulesHoldWhileItHearsALeaderOrMostSupervisors(t *testing.T) {
 				t.Errorf("a serializable get gave %v, %v", got, err)
 			}
 		})
+	}
+}
+
+// A shard's only replica leads whether or not the cluster has given its machine up.
+func TestARoutersRulesLapseBesideAShardsOnlyReplica(t *testing.T) {
+	t.Parallel()
+	f, client := foundThree(t, "{name: pods, replicas: 1, machines: [a]}")
+	put(t, client, "key", "value")
+	put(t, client, "/registry/pods/n/p", "value")
+	f.change("check")
+	routers := f.file().Routers
+	beside := routers[slices.IndexFunc(routers, func(r *topology.Router) bool { return r.Machine.Name == "a" })]
+	client = f.Dial(nil, beside.Ports[0].Address)
+	expect(t, client, "key", "value")
+	f.stopEach([]string{"b", "c"})
+	f.waitUntil("the rules to lapse", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := client.Get(ctx, "key", clientv3.WithSerializable())
+		return err != nil
+	})
+	if got, err := client.Get(patient(t), "/registry/pods/n/p", clientv3.WithSerializable()); err != nil || got.Count != 1 {
+		t.Errorf("a serializable get from the only replica gave %v, %v", got, err)
 	}
 }
 

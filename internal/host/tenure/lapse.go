@@ -4,6 +4,7 @@ import "time"
 
 // Invariant: a router answers a read that needs no leader only within Term of evidence that the cluster had not dropped it.
 // A leader that commits gives that with each beacon, since it would turn a dropped router away. So do most machines of a shard, if none has a later file.
+// A group that can commit on one machine is no evidence, since that machine may be the one that is cut off.
 // A command that takes a right away waits out the Term of any router that has just been dropped.
 //
 // Writes and linearizable reads need a leader anyway, so they depend on none of this.

@@ -288,7 +288,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			if beacon.Serving && beacon.Healthy {
+			if beacon.Serving && beacon.Healthy && !c.hasOneReplica() {
 				c.tenure().HearLeader()
 			}
 			answers.handOver()

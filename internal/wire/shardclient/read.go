@@ -119,7 +119,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		if changes {
 			target = c.pickFeeder(routes, q)
 		}
-		if target != nil && (q.Linearizable || q.Settled || c.tenure().Holds()) {
+		if target != nil && (q.Linearizable || q.Settled || c.tenure().Holds() || c.hasOneReplica()) {
 			reply := c.ask(ctx, target, routes, q, offload || changes)
 			// Every follower is unhealthy for a moment in a new term. Shunning them for that would put all feeds on the leader's link.
 			if now := c.routes.Load(); changes && (!q.Bulk || reply.Code == shardapi.Resend) && now.replaced == routes.replaced {

@@ -32,3 +32,7 @@ func (nameless) Holds() bool                { return true }
 func (nameless) Await(context.Context) bool { return true }
 
 func (c *Client) tenure() Tenure { return cmp.Or[Tenure](c.options.Tenure, nameless{}) }
+
+// hasOneReplica reports whether the group's leader needs nobody. It may be cut off along with the router, so its beacons
+// confirm nothing. Nor does a read from it need that, since it would answer a linearizable one all the same.
+func (c *Client) hasOneReplica() bool { return len(c.options.Shard.Members()) == 1 }
