@@ -84,3 +84,29 @@ func TestOverrideChoosesAReplicaWithAGap(t *testing.T) {
 		t.Errorf("the key from before the gap has revision %d, want %d", now, revision)
 	}
 }
+
+// One survivor has the entries of the other's gap, and that one has a write from after it.
+func TestARecoveryKeepsWhatFollowsAGapThatASurvivorCanFill(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, layout{shard: "events"})
+	client, cast := s.Client(s.shard), s.cast()
+	s.failOverToABacklog(client, cast)
+	s.load.Abandon()
+	s.kill(cast[1])
+	emptyDisk.prepare(s, cast[1])()
+	s.reboot(cast[0])
+	s.start(cast[1], cast[0])
+	args := []string{"recover", "--dir", s.Dir, "--shard", s.shard, "--accept-data-loss"}
+	first := s.Spawn(append([]string{s.Executable}, args...)...)
+	time.Sleep(5 * time.Second) // in which a command that did not wait for the gap would choose the other log
+	s.flip(cast[2])
+	_ = first.Wait() // it may have run out of patience
+	s.eventually("the recovery succeeds", func() bool { _, err := s.Run(args...); return err == nil })
+	s.eventually("a get succeeds", func() bool {
+		got, err := client.Get(t.Context(), "/registry/events/ballast/last")
+		if err == nil && got.Count != 1 {
+			t.Error("an acknowledged write is gone, though the survivors had the whole log through it")
+		}
+		return err == nil
+	})
+}

@@ -42,6 +42,9 @@ type Status struct {
 	Damage string `json:"damage,omitempty"`
 	// Gap says that its log goes on past LastIndex, after entries that it has yet to fetch.
 	Gap bool `json:"gap,omitempty"`
+	// GapEnd is then the last of the entries that it lacks, and TailEnd the last of its log. Earlier releases give neither.
+	GapEnd  consensus.Position `json:"gap_end,omitzero"`
+	TailEnd consensus.Position `json:"tail_end,omitzero"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Mirror says that a new stripe has yet to take over its keys, and Opened that it has.
@@ -214,6 +217,7 @@ func (p *process) status() Status {
 	s.Unstriped = c.self.Shard.Whole == nil && stats.Edition.Stripes == 0
 	if gap := c.log.Gap(); gap.After != 0 {
 		s.LastTerm, s.LastIndex, s.Intact, s.Gap = gap.AfterTerm, gap.After, false, true
+		s.GapEnd, s.TailEnd = consensus.Position{Term: gap.ThroughTerm, Index: gap.Through}, node.Last
 	}
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()

@@ -156,7 +156,21 @@ func isInSplit(file *topology.Cluster, name string) bool {
 }
 
 // recoverShard restarts those of a shard's groups that are down, or the one stripe that it is given.
-func recoverShard(ctx context.Context, client *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (err error) {
+// A machine that returns meanwhile can let a change of the shard end. A failure then counts only if the shard, as it is now, is down.
+func recoverShard(ctx context.Context, client *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) error {
+	err := recoverAsInFile(ctx, client, name, from, acceptLoss, progress)
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	now := client.AsRunning(ctx)
+	if layoutOf(now.Cluster, name) == layoutOf(client.Cluster, name) || recoverAsInFile(ctx, now, name, "", false, io.Discard) != nil {
+		return err
+	}
+	_, _ = fmt.Fprintf(progress, "the layout of %s has changed meanwhile, and it serves\n", name)
+	return nil
+}
+
+func recoverAsInFile(ctx context.Context, client *adminapi.Client, name, from string, acceptLoss bool, progress io.Writer) (err error) {
 	shard := client.Cluster.Shard(name)
 	if shard == nil {
 		return fmt.Errorf("the cluster has no shard %q", name)
@@ -176,6 +190,7 @@ func recoverShard(ctx context.Context, client *adminapi.Client, name, from strin
 	}
 	if shard.CalledOff && mayHaveSwitched(ctx, client, shard) {
 		_, _ = fmt.Fprintf(progress, "the change of %s's stripes has been called off: writes that only its new stripes took would be lost\n", name)
+		tellAbandoned(ctx, client, shard.Spares, progress)
 	}
 	restart, began := Recover, time.Now()
 	if len(shard.Stripes) > 0 {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,20 +41,13 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 // It lets vet refuse the replica that it has chosen, unless from names that one.
 func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
-	statuses, leader := settle(ctx, client, shard)
-	waitWhile := func(hopeful func(*topology.Shard, []*replica.Status) bool, why string) {
-		if leader == "" && patience > 0 && hopeful(shard, statuses) {
-			say(why, shard.Name, patience)
-		}
-		for began := time.Now(); leader == "" && hopeful(shard, statuses) && time.Since(began) < patience && ctx.Err() == nil; {
-			statuses, leader = settle(ctx, client, shard)
-		}
-	}
-	waitWhile(someLogIsClosed, "a replica of %s has yet to read its log: waiting up to %v for it")
-	waitWhile(mostVote, "most replicas of %s vote: waiting up to %v for them to elect a leader")
-	if leader != "" {
+	statuses, leader := settleWhileHopeful(ctx, patience, client, shard, say)
+	leaveTo := func(leader string) {
 		say("%s leads %s: there is nothing to recover", leader, shard.Name)
 		repeatDoubts(ctx, client, shard, statuses, say)
+	}
+	if leader != "" {
+		leaveTo(leader)
 		return nil
 	} else if err := ctx.Err(); err != nil {
 		return err
@@ -76,7 +70,7 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 			say("%s: knows of a later %s than the catalog does; writes that only that one holds would be lost", s.ID, voter)
 		}
 		if s.Gap {
-			say("%s: also holds later writes, which it cannot use without the entries that it missed; choosing it loses them", s.ID)
+			say("%s: also holds later writes%s, which it cannot use without the entries that it missed; they are lost unless the chosen log has them", s.ID, describeTail(s))
 		}
 		answering, epoch = answering+1, max(epoch, s.Epoch+1)
 		if s.LastIndex > 0 && (from == "" || from == s.ID) && (best < 0 || lessCurrent(statuses[best], s)) {
@@ -95,7 +89,7 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
 		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
 	case from == "":
-		if err := vet(statuses[best]); err != nil {
+		if err := cmp.Or(checkNoGapCanBeFilled(statuses), vet(statuses[best])); err != nil {
 			return err
 		}
 	}
@@ -108,7 +102,15 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 
 	raiseGroups(ctx, client, shard.Whole)
 	if err := force(ctx, client, shard.Replicas[best], statuses[best], epoch); err != nil {
-		return err
+		if !leads(ctx, client, shard, always) {
+			return err
+		}
+		elected, _, unled := AwaitLeader(ctx, client, shard) // a replica is not forced once the shard has elected a leader by itself
+		if unled != nil {
+			return err
+		}
+		leaveTo(elected.ID)
+		return nil
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
@@ -184,6 +186,23 @@ func yieldTo(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	}
 }
 
+// settleWhileHopeful is settle, which it repeats for as long as patience lasts, for each reason to expect more of the replicas.
+func settleWhileHopeful(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) (statuses []*replica.Status, leader string) {
+	statuses, leader = settle(ctx, client, shard)
+	waitWhile := func(hopeful func(*topology.Shard, []*replica.Status) bool, why string) {
+		if leader == "" && patience > 0 && hopeful(shard, statuses) {
+			say(why, shard.Name, patience)
+		}
+		for began := time.Now(); leader == "" && hopeful(shard, statuses) && time.Since(began) < patience && ctx.Err() == nil; {
+			statuses, leader = settle(ctx, client, shard)
+		}
+	}
+	waitWhile(someLogIsClosed, "a replica of %s has yet to read its log: waiting up to %v for it")
+	waitWhile(someGapCanBeFilled, "a replica of %s is fetching entries that it missed, and holds later ones: waiting up to %v for it")
+	waitWhile(mostVote, "most replicas of %s vote: waiting up to %v for them to elect a leader")
+	return statuses, leader
+}
+
 // settle returns the replicas' statuses once the shard has had time to elect a leader, and the ID of any that is healthy.
 func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (statuses []*replica.Status, leader string) {
 	for began := time.Now(); time.Since(began) < settleFor && ctx.Err() == nil; time.Sleep(pollEvery) {
@@ -229,6 +248,9 @@ func onlyRestored(s *replica.Status) bool {
 	return s.LastIndex == consensus.FoundingIndex && s.Origin != 0
 }
 
-func lessCurrent(a, b *replica.Status) bool {
-	return consensus.Position{Term: a.LastTerm, Index: a.LastIndex}.Before(consensus.Position{Term: b.LastTerm, Index: b.LastIndex})
+func lessCurrent(a, b *replica.Status) bool { return endOf(a).Before(endOf(b)) }
+
+// endOf returns where a log ends, or where its gap begins.
+func endOf(s *replica.Status) consensus.Position {
+	return consensus.Position{Term: s.LastTerm, Index: s.LastIndex}
 }

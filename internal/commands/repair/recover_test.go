@@ -103,6 +103,26 @@ func TestRecoverLeavesAShardThatElectsSlowly(t *testing.T) {
 	}
 }
 
+func TestRecoverSucceedsIfALeaderIsElectedAsItChoosesALog(t *testing.T) {
+	t.Parallel()
+	client := openCluster(t, "shards: [default]")
+	shard := client.Cluster.Default()
+	var elected atomic.Bool
+	for i, r := range shard.Replicas {
+		playReplica(t, r, func() replica.Status {
+			if i == 0 && elected.Load() {
+				return replica.Status{Role: replica.RoleLeader, Healthy: true}
+			}
+			return replica.Status{Role: replica.RoleRecovering, LastIndex: 5}
+		})
+	}
+	var said strings.Builder
+	elect := func(*replica.Status) error { elected.Store(true); return nil }
+	if err := recoverVetted(t.Context(), 0, client, shard, "", true, &said, elect); err != nil || !strings.Contains(said.String(), "nothing to recover") {
+		t.Errorf("got %v:\n%s", err, &said)
+	}
+}
+
 func TestRecoverWaitsForVotersThatAreCutOff(t *testing.T) {
 	t.Parallel()
 	shard := openCluster(t, "shards: [default]").Cluster.Default()

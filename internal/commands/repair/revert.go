@@ -98,6 +98,7 @@ func revert(ctx context.Context, client *adminapi.Client, to catalog.Reversion, 
 		why = "the catalog has forgotten the stripes that have the keys of %s\n"
 	}
 	_, _ = fmt.Fprintf(progress, why, to.Shard)
+	tellAbandoned(ctx, client, client.Cluster.Shard(to.Shard).Stripes, progress)
 	if !acceptLoss {
 		return nil, fmt.Errorf("%w: to take %s back to its old stripes, repeat with --accept-data-loss", errUnconfirmed, to.Shard)
 	}
@@ -121,4 +122,15 @@ func revert(ctx context.Context, client *adminapi.Client, to catalog.Reversion, 
 		}
 		return nil
 	})
+}
+
+// tellAbandoned names the replicas that have served some stripes, which a recovery is about to give up.
+func tellAbandoned(ctx context.Context, client *adminapi.Client, stripes []*topology.Shard, progress io.Writer) {
+	for _, stripe := range stripes {
+		for i, s := range survey(ctx, client, stripe) {
+			if s != nil && s.Opened {
+				_, _ = fmt.Fprintf(progress, "%s on %s has %d keys as of revision %d, which the shard will not use\n", s.ID, stripe.Replicas[i].Machine.Name, s.Keys, s.Revision)
+			}
+		}
+	}
 }
