@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/catalog"
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
@@ -32,6 +34,17 @@ func (r *round) recordCertificates() {
 	}
 	if !maps.Equal(names, r.State.Certificates) {
 		r.edit().Certificates = names
+	}
+}
+
+// inheritCertificate gives a renamed machine the record of its old name, for recordCertificates to compare.
+// If it is known to present another name than the old one, that is shut out at once, as if it had departed.
+func inheritCertificate(next *catalog.State, old, renamed string) {
+	names := map[string]string{}
+	maps.Copy(names, next.Certificates)
+	names[renamed] = cmp.Or(names[old], old)
+	if next.Certificates = names; names[renamed] != old {
+		next.Removed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Removed, []string{old}))))
 	}
 }
 

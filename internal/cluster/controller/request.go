@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -121,11 +120,8 @@ func followMachines(next *catalog.State, from, to *topology.Cluster) {
 		}
 	}
 	for _, m := range from.Machines {
-		if successor := to.MachineAt(m.AdminAddress); to.Machine(m.Name) == nil && successor != nil { // see recordCertificates
-			inherited := map[string]string{}
-			maps.Copy(inherited, next.Certificates)
-			inherited[successor.Name] = cmp.Or(inherited[m.Name], m.Name)
-			next.Certificates = inherited
+		if successor := to.MachineAt(m.AdminAddress); to.Machine(m.Name) == nil && successor != nil {
+			inheritCertificate(next, m.Name, successor.Name)
 		}
 	}
 	renumbered := slices.Clone(next.Renumbered)
