@@ -75,6 +75,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [an-apiserver-that-lags](an-apiserver-that-lags.md): Gateways leave a ready apiserver whose cache is behind.
 - [statuses-wait-for-the-caches](statuses-wait-for-the-caches.md): No undo ended at full size, since statuses outran the apiservers' caches.
 - [cheaper-events](cheaper-events.md): A direct Event and a round of fan-out cost the gateway less.
+- [when-findings-end](when-findings-end.md): One clock ends every finding about an apiserver 30 s after its last passed test.
 
 ## etcd's API
 
@@ -94,6 +95,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [assumptions](assumptions.md): These behaviours of others' code carry our promises.
 - [leases-across-a-recovery](leases-across-a-recovery.md): No TTL lease is renewed across a restore or recovery.
 - [one-revision-for-a-leases-end](one-revision-for-a-leases-end.md): Watches wait for a stripe, so that a lease's end has one revision.
+- [vouching-for-a-lease](vouching-for-a-lease.md): Locks, elections and exports ask every shard about a lease, which needed no new cluster version.
 
 ## Watches
 
@@ -169,6 +171,8 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
 - [bounding-a-floods-replay](bounding-a-floods-replay.md): Whole snapshots bound a flood's replay at 5 s of work, up to a few million keys in a group.
+- [a-way-back-for-every-follower](a-way-back-for-every-follower.md): A follower on a short disk gets back in by itself, in the end by deleting its files.
+- [a-digest-of-history](a-digest-of-history.md): A follower tells its leader a sum of each stretch of history.
 
 ## Speed
 
@@ -298,6 +302,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [the-outages-checked](the-outages-checked.md): Six kinds of outage were played on one build, and each of the README's was traced to its faults.
 - [a-test-for-each-known-issue](a-test-for-each-known-issue.md): Most open bugs have a test that is expected to fail. This says which have none, and why.
 - [the-final-check-after-f84e26c8](the-final-check-after-f84e26c8.md): Every earlier find was run again, calls were recorded under faults, and each release's files were opened.
+- [suspected-wrong-answers-tried-again](suspected-wrong-answers-tried-again.md): Three alarms came back as their checkers' errors, and one did not come back.
 
 ## Earlier measurements
 
