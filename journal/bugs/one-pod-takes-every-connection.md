@@ -18,6 +18,8 @@
 
 A node is the exception to "newest". Its older connection may be one that it has left, so that goes first, unless it has brought a renewal in the last 15 s.
 
+**It caused a bug.** [A leak threw out a DaemonSet](a-leak-throws-out-a-daemonset.md), which changed who gives way.
+
 **Cost.** Pods get a sixteenth fewer connections, and reserves can still fill all. A connection that gives way has had its handshake, and its first request may be cut.
 
 **Left.** A gateway that is full of reserves alone, one for each of its nodes, takes nobody else. A node with a token has its reserve once it has renewed at that gateway, and until then counts as a user with one connection.

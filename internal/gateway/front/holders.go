@@ -10,19 +10,23 @@ import (
 
 // holders shares the connections of known callers by who asks. It is safe for concurrent use.
 //
-// Each node, and each user with a certificate, has one connection in reserve. The others count against the caller's flow. When there are
-// too many, the flow that holds most loses one, from its account that holds most. See journal/bugs/one-pod-takes-every-connection.md.
+// Each node, and each user with a certificate, has one connection in reserve. When there are too many, no account loses
+// its only connection while any has a spare, which is one beyond its first. See journal/bugs/one-pod-takes-every-connection.md.
 type holders struct {
 	most int
 	held atomic.Int64
 
 	mu      sync.Mutex
 	flows   map[uint64]*flow
-	ranking ranking[*flow]
+	ranking ranking[*flow] // by their connections that are not reserved
+
+	flowsBySpares    ranking[*flow]
+	accountsBySpares ranking[*account]
 }
 
 type flow struct {
 	rank
+	spares   rank
 	id       uint64
 	accounts map[uint64]*account
 	ranking  ranking[*account]
@@ -30,6 +34,7 @@ type flow struct {
 
 type account struct {
 	rank
+	spares   rank
 	id       uint64
 	flow     *flow
 	node     bool
@@ -71,13 +76,28 @@ func (h *holders) add(p *Peer, caller identity.Caller) (loser *Peer) {
 	if h.held.Add(1) <= int64(h.most) {
 		return nil
 	}
-	if f, ok := h.ranking.highest(); ok {
-		a, _ = f.ranking.highest()
+	if a, ok := h.greediestLocked(); ok {
 		loser = a.leastNeeded()
 		h.releaseLocked(loser)
 		loser.holding.over = true
 	}
 	return loser
+}
+
+// greediestLocked returns the account that must lose a connection, or false if all are reserved.
+//
+// That is the largest account of the flow with most spares, so that a leak in each pod of a DaemonSet costs no other user.
+// But a sound DaemonSet may have a spare in each pod too. So one account's spares weigh as their square against a flow's sum.
+func (h *holders) greediestLocked() (*account, bool) {
+	f, ok := h.flowsBySpares.highest()
+	if !ok {
+		if f, ok = h.ranking.highest(); !ok {
+			return nil, false
+		}
+	} else if a, _ := h.accountsBySpares.highest(); a.spares.count*a.spares.count > f.spares.count {
+		return a, true
+	}
+	return f.ranking.highest()
 }
 
 // leastNeeded is mostly the newest, so that those who lose do not take each other's places in turn.
@@ -116,4 +136,7 @@ func (h *holders) recountLocked(a *account) {
 	f, count := a.flow, max(a.peers.Len()-a.reserved, 0)
 	h.ranking.set(f, &f.rank, f.count+count-a.count)
 	f.ranking.set(a, &a.rank, count)
+	spares := max(a.peers.Len()-1, 0)
+	h.flowsBySpares.set(f, &f.spares, f.spares.count+spares-a.spares.count)
+	h.accountsBySpares.set(a, &a.spares, spares)
 }

@@ -18,6 +18,7 @@ func node(id uint64) identity.Caller { return identity.Caller{ID: id, Known: tru
 func TestWhoGivesWayAtTheLimitOnConnections(t *testing.T) {
 	operator := identity.Caller{User: new(identity.User), ID: 99, Known: true}
 	a1, a2, a3, b, c := pod("a", 11), pod("a", 12), pod("a", 13), pod("b", 21), pod("c", 31)
+	a4, a5 := pod("a", 14), pod("a", 15)
 	const nobody = -1
 	for name, test := range map[string]struct {
 		callers []identity.Caller // of which the last is one too many
@@ -28,7 +29,11 @@ func TestWhoGivesWayAtTheLimitOnConnections(t *testing.T) {
 		"a leak gives way to another user":         {[]identity.Caller{a1, a1, a1, b, c}, nobody, 2},
 		"a leak gives way to its own like":         {[]identity.Caller{a1, a1, a2, a3}, nobody, 1},
 		"a leak gains nothing":                     {[]identity.Caller{b, a1, a1, a1}, nobody, 3},
-		"many pods of one user count together":     {[]identity.Caller{a1, a2, a3, b, b}, nobody, 2},
+		"many pods of one user count together":     {[]identity.Caller{a1, a2, a3, b, c}, nobody, 2},
+		"and so do their leaks":                    {[]identity.Caller{a1, a1, a2, a2, a3, a3, a4, a4, a5, a5, b, b, b}, nobody, 9},
+		"a leak takes no pod's only connection":    {[]identity.Caller{a1, a2, a3, b, b}, nobody, 4},
+		"a leak gives way to a pod of many":        {[]identity.Caller{b, b, a1, a2, a3}, nobody, 1},
+		"a leak gives way to many pods with two":   {[]identity.Caller{b, b, b, b, a1, a1, a2, a2, a3, a3, a4, a4}, nobody, 3},
 		"among equals the newcomer waits":          {[]identity.Caller{a1, b, c}, nobody, 2},
 		"but not an operator":                      {[]identity.Caller{a1, b, operator}, nobody, 1},
 		"many nodes are no leak":                   {[]identity.Caller{a1, node(1), node(2), node(3)}, nobody, 0},
