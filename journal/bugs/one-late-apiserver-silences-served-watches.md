@@ -31,6 +31,9 @@ Only a bookmark moves a quiet log, and one comes in each round, so a round now l
 It needs an interface that the old code lacked, so I took six parts of the fix out in turn. Five failed at once. The end after 40 s survived, since a sound apiserver always rescued the feed first, and got a case of its own.
 `TestCallersListAgainIfOnlyAStuckApiserverHasTheirVersion` has the whole gateway.
 
+**Another way in.** A second tester restarted a gateway beside an apiserver that was two minutes late with EndpointSlices. On a build from before the fix, 18 to 20 of 20 watches fell silent, in both runs.
+With the fix, in one run, the new feed gave its log up, and the watches then kept up: 25,798 changes in about a minute, at 400 a second.
+
 **What I had wrong.** My first build passed the tester's case, on a very busy machine, but gave the log up only after 53 s, and 2 of 20 watches never became current. I found two causes that would fit, by reading.
 The other apiserver was asked only after 3 s, and had 1 s to answer before the round ended. It is now asked after 1 s, and the model's reads take time.
 And a watch that its late apiserver had given one event was taken over only at that one's next bookmark. Now any event but a deletion will do: `TestAWatchAtALateApiserverIsTakenOverAfterAnEvent`. Both tests failed before.
