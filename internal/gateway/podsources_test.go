@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // Only the apiserver that has told a node of a new pod is sure to know of it.
@@ -127,4 +132,76 @@ func TestAPodThatANodeHasJustReadIsFound(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Two of three apiservers are late, so the gateway marks neither. They serve the node's watch, and grant what the third has revoked.
+func TestALateAPIServerDoesNotOverruleARefusal(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		var refused sync.Map // of queries
+		r := newRig(t)
+		current := r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+			refused.Store(r.URL.RawQuery, true)
+			http.Error(w, "no relationship found", http.StatusForbidden)
+		})
+		apiservers := []*apiserver{current}
+		for range 2 {
+			late := r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/api/v1/pods" {
+					hang(w, r)
+				}
+			})
+			late.lags.Store(true)
+			apiservers = append(apiservers, late)
+		}
+		r.start(apiservers...)
+		current.unready.Store(true)
+		r.await(current, false)
+		defer r.node().open(watchPath).Close()
+		current.unready.Store(false)
+		r.await(current, true)
+		node, calls := speaking(r.node()), 0
+		for _, call := range [][2]string{{"GET", namedSecret + "key&"}, {"DELETE", "/api/v1/namespaces/shop/pods/web?"}, {"GET", "/api/v1/nodes/other?"}} {
+			for range 5 {
+				eventually(t, "the current apiserver to be asked", func() bool {
+					calls++
+					uri := call[1] + "call=" + strconv.Itoa(calls)
+					status := node.call(call[0], uri, "").status
+					_, query, _ := strings.Cut(uri, "?")
+					_, asked := refused.Load(query)
+					if asked && status != http.StatusForbidden {
+						t.Fatalf("%s has the status %d, though the current apiserver has forbidden it", call, status)
+					}
+					return asked
+				})
+			}
+		}
+	})
+}
+
+// The first three apiservers that are asked have yet to hear of the pod, and the fourth knows it.
+func TestANewPodsNeedsAreMetThoughThreeAPIServersAreLate(t *testing.T) {
+	t.Parallel()
+	const late = 3
+	var asked atomic.Int64
+	r := newRig(t)
+	apiservers := make([]*apiserver, late+1)
+	for i := range apiservers {
+		informed := sync.OnceValue(func() bool { return asked.Add(1) > late })
+		apiservers[i] = r.apiserver(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/api/v1/pods" {
+				hang(w, r)
+			} else if !informed() {
+				http.Error(w, "no relationship found", http.StatusForbidden)
+			}
+		})
+	}
+	node := r.start(apiservers...).node()
+	defer node.open(watchPath).Close()
+	var denied error
+	if answer := node.call("POST", "/api/v1/namespaces/shop/serviceaccounts/web/token", "{}"); answer.status == http.StatusForbidden && asked.Load() > 1 {
+		denied = errors.New("the token is forbidden, though one apiserver would grant it")
+	} else {
+		answer.want(t, 200)
+	}
+	knownbug.Shows(t, "late apiservers can deny a new pod's needs", denied)
 }

@@ -21,7 +21,10 @@ A 404 counts as a refusal for a pod's DELETE and for a token. Neither has had an
 
 **Cost.** A node's true refusal takes up to three requests and three audit records, where it took two, or one for a 404.
 
-**Left.** If all that are asked are late, the refusal is passed on, as a kubelet with no gateway would get it. A node that moves to another gateway starts anew. This has not been run at full size.
+**It caused a bug.** [A late apiserver overruled true refusals](a-late-apiserver-overrules-a-refusal.md). Each of those three must now show first that it knows as much.
+
+**Left.** If all that are asked are late, the refusal is passed on, as a kubelet with no gateway would get it. `TestANewPodsNeedsAreMetThoughThreeAPIServersAreLate` is the expected failure.
+To ask all would not close it, since all may be late. To hold the request until an apiserver has caught up would hold every true refusal too, and an authorizer does not tell when it has. A node that moves to another gateway starts anew. This has not been run at full size.
 
 **Tests.** `TestAPodThatANodeHasJustReadIsFound`, and `TestANewPodsNeedsAreMetIfAnyAPIServerKnowsOfIt`, which was an expected failure.
 That one now reads a Secret. It had always stopped at its first few gets, and all 200 gets of one pod meet the limit on a workload's statuses.

@@ -55,35 +55,41 @@ type inquiry struct {
 	method, uri string
 	kind        apicall.Kind
 	caller      identity.Caller
-	refusers    []*Server
+	asked       []*Server // which have refused, or were to be asked after a refusal
 }
 
-// secondOpinion learns from an apiserver's answer. It returns the apiserver that must be asked next, or nil if the answer stands.
+// secondOpinion learns from an apiserver's answer. It returns the apiserver to ask next if that proves as well informed, or nil if the answer stands.
 func (s *Set) secondOpinion(q *inquiry, from *Server, status int) *Server {
 	if !q.caller.Node || q.kind == apicall.Lease || q.kind == apicall.Event { // to which no pod gives a right
 		return nil
 	}
 	need, sources := apicall.NeedOf(q.uri), s.podSources.of(q.caller.ID)
-	if status < http.StatusMultipleChoices && sources != nil && need != apicall.NoPod {
+	if need == apicall.NoPod {
+		return nil
+	}
+	if status < http.StatusMultipleChoices && sources != nil {
 		sources.granted[need].Store(from)
 	}
 	refused := status == http.StatusForbidden && apicall.Repeatable(q.method, q.uri) || status == http.StatusNotFound && apicall.MayMissPod(q.method, q.uri)
 	if !refused {
 		return nil
 	}
-	q.refusers = append(q.refusers, from)
-	if len(q.refusers) >= mostRefusals {
+	if !slices.Contains(q.asked, from) {
+		q.asked = append(q.asked, from)
+	}
+	if len(q.asked) >= mostRefusals {
 		return nil
 	}
 	var candidates []*Server
 	if sources != nil {
 		candidates = append(candidates, sources.granted[need].Load(), sources.watch)
 	}
-	if len(q.refusers) == 1 && need != apicall.NoPod { // since an authorizer can be seconds behind its own apiserver's watch of pods
-		candidates = append(candidates, s.choose(q.kind, q.caller, q.refusers))
+	if len(q.asked) == 1 { // since an authorizer can be seconds behind its own apiserver's watch of pods
+		candidates = append(candidates, s.choose(q.kind, q.caller, q.asked))
 	}
 	for _, server := range candidates {
-		if server != nil && server.Ready() && !slices.Contains(q.refusers, server) {
+		if server != nil && server.Ready() && !server.late.Load() && !slices.Contains(q.asked, server) {
+			q.asked = append(q.asked, server)
 			return server
 		}
 	}

@@ -44,7 +44,7 @@ type Relay struct {
 
 	toStarting   bool    // Server was starting when it was sent
 	doubted      bool    // Server has refused it, and may be wrong. The rest of that answer is dropped
-	informed     *Server // which is asked after such an answer, or nil for any other
+	informed     *Server // which is asked after such an answer if it knows as much, or nil for any other
 	forgetSource func()  // or nil
 
 	mu                    sync.Mutex
@@ -238,7 +238,7 @@ func (r *relayReceiver) dropDoubted(bytes int, last bool) {
 	default:
 		r.ended()
 		r.doubted = false
-		(*Relay)(r).startAt(r.informed)
+		r.set.comparisons.askBetterInformed(r.Server, r.informed, (*Relay)(r).startAt)
 	}
 }
 

@@ -37,6 +37,8 @@ type Set struct {
 	resuming   resume.Queue
 	podSources podSources
 	podChurn   churn
+
+	comparisons comparisons
 }
 
 // loops read the answers to Relays. Each kind has its own, so that no burst of others delays that of a Lease.
@@ -149,12 +151,14 @@ func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller, p
 		if err != nil {
 			return nil, from, err
 		}
-		preferred = s.secondOpinion(&q, from, response.StatusCode)
-		if preferred == nil || r.Body != nil && r.GetBody == nil {
+		other := s.secondOpinion(&q, from, response.StatusCode)
+		if other == nil || r.Body != nil && r.GetBody == nil {
 			return response, from, nil
 		}
 		_ = response.Body.Close() // of which nothing is needed
-		r = rewound(r)
+		informed := make(chan *Server, 1)
+		s.comparisons.askBetterInformed(from, other, func(server *Server) { informed <- server })
+		r, preferred = rewound(r), <-informed
 	}
 }
 

@@ -36,7 +36,7 @@ func (r *watchSource) Ask(uri string, longestHistory bool) {
 	r.mu.Lock()
 	r.call, r.interrupted = nil, false
 	r.mu.Unlock()
-	r.inquiry.uri, r.inquiry.refusers, r.tried, r.unbegun = uri, nil, nil, 0
+	r.inquiry.uri, r.inquiry.asked, r.tried, r.unbegun = uri, nil, nil, 0
 	var server *Server
 	if longestHistory {
 		server = r.otherWithMostWatches()
