@@ -76,6 +76,8 @@ type Status struct {
 	// Voters has the Raft IDs of the replicas that vote. The cluster file lists more while they change. Member is this one's.
 	Voters []uint64 `json:"voters,omitempty"`
 	Member uint64   `json:"member,omitempty"`
+	// NextVoters has those with which its log ends, which it may not know to be committed.
+	NextVoters []uint64 `json:"next_voters,omitempty"`
 
 	// ClusterVersion is the one in force, or a later one that its log already requires.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
@@ -202,7 +204,7 @@ func (p *process) status() Status {
 	}
 	c.mu.Lock()
 	node, role := c.node.Status(), c.role
-	s.Voters, s.Proven = node.Voters, node.Proven
+	s.Voters, s.NextVoters, s.Proven = node.Voters, c.node.NextVoters(), node.Proven
 	cutOff, isolated := c.cutOffLocked(node)
 	c.mu.Unlock()
 	stats := c.store.Load().Stats()

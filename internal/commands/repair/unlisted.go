@@ -87,7 +87,7 @@ func tellLimit(copyOn string, progress io.Writer) {
 // unlistedVoter names a voter in a replica's log that is later than any which the file has in that seat, or returns "".
 func unlistedVoter(group *topology.Shard, s *replica.Status) string {
 	listed := latestBySeat(group)
-	for _, id := range s.Voters {
+	for _, id := range slices.Concat(s.Voters, s.NextVoters) {
 		if id > listed[roster.Seat(id)] {
 			return group.ReplicaID(id)
 		}

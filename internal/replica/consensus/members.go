@@ -174,3 +174,6 @@ func (m *membership) forced() (r roster.Roster, needed bool) {
 	}
 	return r, len(m.ahead) > 0 || !slices.Equal(m.voters, r.In(roster.Voter))
 }
+
+// NextVoters returns those with which the log ends. After a crash it may not know that their change was committed.
+func (n *Node) NextVoters() []uint64 { return n.members.latest().In(roster.Voter) }
