@@ -41,7 +41,8 @@ func TestAWatchEndsCleanlyOnlyWhereItsCallerCanResume(t *testing.T) {
 		"after a pod's deletion": {pods + "&resourceVersion=1", deleted, false},
 		"among initial events":   {pods, added, true},
 		"after initial events":   {pods, added + namedEvent("MODIFIED", "a", 6), false},
-		"after its one object":   {pods + "&fieldSelector=metadata.name%3Da", added, false},
+		"after its one object":   {"/api/v1/namespaces/n/pods?watch=true&fieldSelector=metadata.name%3Da", added, false},
+		"among namesakes":        {pods + "&fieldSelector=metadata.name%3Da", added, true},
 	}
 	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
 		r := before(t, func(w http.ResponseWriter, r *http.Request) {
@@ -84,5 +85,37 @@ func TestAWatchOfEventsThatLosesItsUnreadBytesShowsTheBreak(t *testing.T) {
 	eventually(t, "the watch to be cut", func() bool { return r.slowWatches() == 1 })
 	if _, err := io.ReadAll(body); err == nil {
 		t.Error("the watch ended cleanly among one version's deletions")
+	}
+}
+
+func TestAWatchThatCannotRewindGoesOnAfterItsDeletionUnlessItIsOfEvents(t *testing.T) {
+	t.Parallel()
+	const tooOld = `{"type":"ERROR","object":{"kind":"Status","apiVersion":"v1","message":"too old resource version: 4 (5)","reason":"Expired","code":410}}` + "\n"
+	next := namedEvent("ADDED", "b", 6)
+	for name, c := range map[string]struct{ deletion, rewound string }{
+		"a table":       {namedEvent("DELETED", "", 5), strings.Replace(namedEvent("DELETED", "", 5), `"metadata"`, `"columnDefinitions":[],"metadata"`, 1)},
+		"short history": {namedEvent("DELETED", "a", 5), tooOld},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := before(t, func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Type", "application/json")
+				from := r.URL.Query().Get("resourceVersion")
+				fmt.Fprint(w, map[string]string{"1": c.deletion, "4": c.rewound, "5": next}[from])
+				if from == "1" {
+					_ = http.NewResponseController(w).Flush() // the caller's read shows a failure
+					panic(http.ErrAbortHandler)
+				}
+				hang(w, r)
+			})
+			for _, resource := range []string{"pods", "events"} {
+				watch := bufio.NewReader(r.node().open("/api/v1/" + resource + "?watch=true&timeoutSeconds=300&resourceVersion=1"))
+				first, _ := watch.ReadString('\n')
+				second, _ := watch.ReadString('\n')
+				if first != c.deletion || resource == "pods" && second != next || resource == "events" && !isListAgain([]byte(second)) {
+					t.Errorf("a watch of %s brings %q and %q", resource, first, second)
+				}
+			}
+		})
 	}
 }

@@ -32,8 +32,10 @@ func (r request) call() apicall.Call { return apicall.Of(http.MethodGet, r.path,
 
 func (r request) ofEvents() bool { return r.call().Resource == "events" }
 
+// ofOneObject is false for a selector with no namespace, since each namespace may have an object of that name.
 func (r request) ofOneObject() bool {
-	return r.call().Name != "" || strings.HasPrefix(r.query.Get("fieldSelector"), "metadata.name=")
+	call := r.call()
+	return call.Name != "" || call.Namespace != "" && strings.HasPrefix(r.query.Get("fieldSelector"), "metadata.name=")
 }
 
 // safeToCut reports whether a caller can resume from the last event that it has had.

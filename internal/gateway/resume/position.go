@@ -63,8 +63,10 @@ func (r request) versionAfter(p progress) uint64 {
 	switch {
 	case marksEnd && !p.initialEventsEnded, r.beginsWithEveryObject() && !p.notOnlyAdded:
 		return 0
+	case p.place.Partway() && !p.place.Rewinds() && r.ofEvents(): // other objects have no leases, so an apiserver deletes each at a version of its own
+		return 0
 	case p.any:
-		return p.place.Complete()
+		return p.place.ResumeAfter()
 	default:
 		return r.version()
 	}

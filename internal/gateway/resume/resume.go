@@ -182,6 +182,10 @@ func (w *Watch) takeFrame(data []byte) (rest []byte) {
 	case event.Type == watch.Error && first && w.resumption != nil && !w.answer.secondOpinion && isExpiry(event) && w.Source.OtherReturning():
 		w.drop() // and ask again
 		return nil
+	case event.Type == watch.Error && first && isExpiry(event) && w.progress.place.Rewinds():
+		w.progress.place.ForgoRewind()
+		w.drop()
+		return nil
 	case event.Type == watch.Error:
 		w.answer.final, w.failed = true, true
 	case event.Type == watch.Bookmark && versionOf(string(event.ResourceVersion)) < w.answer.from: // from an apiserver that is behind the last

@@ -115,8 +115,8 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 	}
 	servers := f.server.healthiest()
 	from, hasLog := f.version()
-	if w.place.Partway() {
-		from = w.place.Complete()
+	if w.place.Rewinds() {
+		from = w.place.ResumeAfter()
 	}
 	if from != w.expiredAt {
 		w.expired = nil
@@ -125,6 +125,9 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 	switch {
 	case hasLog && w.silent():
 		return errSilent
+	case len(able) == 0 && w.place.Rewinds():
+		w.place.ForgoRewind()
+		return errExpired
 	case len(able) == 0:
 		return w.passExpiry(ctx, f.failed.choose(servers), from, errExpired)
 	case len(able) < len(servers) && lasted(&f.missedSince, logPatience):
@@ -141,7 +144,7 @@ func (w *follower) round(ctx context.Context, length time.Duration) error {
 		w.began = time.Now()
 		w.restarts++
 	}
-	err := f.judge(ctx, server, w.watch(ctx, server, servers, from, length, len(able) == 1))
+	err := f.judge(ctx, server, servers, w.watch(ctx, server, servers, from, length, len(able) == 1))
 	if errors.Is(err, errExpired) {
 		w.expired, w.expiredAt = append(w.expired, server), from
 	}
@@ -313,10 +316,19 @@ func (f *Feed) probeURI() string {
 
 // storeVersion reads the store's present version through an apiserver.
 func (f *Feed) storeVersion(ctx context.Context, server apiserver) (uint64, error) {
+	return listVersion(ctx, server, f.probeURI())
+}
+
+// cacheVersion reads how far an apiserver's cache has come.
+func (f *Feed) cacheVersion(ctx context.Context, server apiserver) (uint64, error) {
+	return listVersion(ctx, server, f.probeURI()+"&resourceVersion=0")
+}
+
+func listVersion(ctx context.Context, server apiserver, uri string) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var list struct{ Metadata metav1.ListMeta }
-	err := server.Ask(ctx, http.MethodGet, f.probeURI(), "", nil, &list)
+	err := server.Ask(ctx, http.MethodGet, uri, "", nil, &list)
 	if err != nil {
 		return 0, err
 	}

@@ -78,6 +78,7 @@ type modelAPIServer struct {
 	ailment        ailment
 	oldest, cached uint64
 	uncached       bool // it has no watch cache
+	before131      bool // a consistent read passes its cache by, which moves only with events
 	restarts       int
 	readTakes      time.Duration
 }
@@ -89,8 +90,12 @@ func (a *modelAPIServer) Ready() bool {
 }
 
 func (a *modelAPIServer) cacheLocked() uint64 {
-	if a.ailment != late {
+	switch {
+	case a.ailment == late:
+	case !a.before131:
 		a.cached = a.version
+	case len(a.events) > 0:
+		a.cached = max(a.cached, a.events[len(a.events)-1].version)
 	}
 	return a.cached
 }
@@ -98,11 +103,13 @@ func (a *modelAPIServer) cacheLocked() uint64 {
 // await returns the version of the cache once that has come to the store's, or at once if the read names one.
 func (a *modelAPIServer) await(ctx context.Context, query url.Values) (uint64, error) {
 	a.mu.Lock()
-	cached, ailment := a.cacheLocked(), a.ailment
+	cached, stored, ailment, passesBy := a.cacheLocked(), a.version, a.ailment, a.before131
 	a.mu.Unlock()
 	switch {
 	case ailment == dead:
 		return 0, errDead
+	case passesBy && !query.Has("resourceVersion"):
+		return stored, nil
 	case ailment == late && !query.Has("resourceVersion"):
 		<-ctx.Done()
 		return 0, ctx.Err()
@@ -110,12 +117,13 @@ func (a *modelAPIServer) await(ctx context.Context, query url.Values) (uint64, e
 	return cached, nil
 }
 
-func (a *modelAPIServer) Ask(ctx context.Context, _, _, _ string, _ []byte, answer any) error {
-	version, err := a.await(ctx, nil)
+func (a *modelAPIServer) Ask(ctx context.Context, _, path, _ string, _ []byte, answer any) error {
+	uri, _ := url.Parse(path)
+	version, err := a.await(ctx, uri.Query())
 	if err != nil {
 		return err
 	}
-	if !pause.For(ctx, a.readTakes) {
+	if !uri.Query().Has("resourceVersion") && !pause.For(ctx, a.readTakes) {
 		return ctx.Err()
 	}
 	return json.Unmarshal(fmt.Appendf(nil, `{"metadata":{"resourceVersion":"%d"}}`, version), answer)

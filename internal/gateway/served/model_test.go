@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -201,6 +202,47 @@ func TestAFeedIsCurrentAtAPIServersWithNoWatchCache(t *testing.T) {
 		w.run(5*time.Minute, 400, func() {})
 		w.wantAllServed()
 		if w.ended > 0 {
+			w.t.Errorf("%d watches were ended", w.ended)
+		}
+	})
+}
+
+func TestBeforeKubernetes131AQuietFeedIsCurrentAndALateOneMoves(t *testing.T) {
+	const never = math.MaxInt
+	for seed := range uint64(6) {
+		inWorld(t, seed, false, func(w *world) {
+			w.run(3*time.Minute, never, func() {
+				for _, a := range w.apiservers {
+					a.before131 = true
+				}
+			})
+			w.wantAllServed()
+			w.run(5*time.Minute, 4, func() { w.afflict(0, late) })
+			w.run(3*time.Minute, never, func() { w.afflict(0, sound) })
+			w.wantAllServed()
+			if w.ended > 0 {
+				w.t.Errorf("%d watches were ended", w.ended)
+			}
+		})
+	}
+}
+
+func TestAFeedGoesOnAtAPIServersThatBeganAtItsLastDeletion(t *testing.T) {
+	inWorld(t, 0, false, func(w *world) {
+		w.run(20*time.Second, 4, func() {})
+		step := func(change func()) {
+			w.mu.Lock()
+			change()
+			w.mu.Unlock()
+			time.Sleep(2 * modelStep)
+		}
+		time.Sleep(time.Second) // in which the feed gets the events so far
+		step(func() { w.change(2) })
+		for _, with := range []ailment{dead, sound} {
+			step(func() { w.afflict(0, with); w.afflict(1, with) })
+		}
+		w.run(20*time.Second, 4, func() {})
+		if w.wantAllServed(); w.ended > 0 {
 			w.t.Errorf("%d watches were ended", w.ended)
 		}
 	})

@@ -3,6 +3,7 @@ package served
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 
 // An apiserver that is ready may have a cache that is minutes behind the store. Its watches then stay open, and bring nothing.
 // So each round reads the store's version, and the feed is current once its log has come to that, by an event or by the round's bookmark.
+// A version to which no apiserver's cache has come is not held against it. Before Kubernetes 1.31 a consistent read passes the cache by,
+// so that of a quiet resource moves only with the store's notices of progress, which etcd sends every 10 minutes.
 //
 // A feed that is not current is in doubt. It sends no bookmark, and takes over no watch that is ahead of it.
 // It is also behind if the store's version could be read, and round after round has missed it. It then takes over no watch at all.
@@ -40,7 +43,7 @@ func lasted(since *atomic.Pointer[time.Time], length time.Duration) bool {
 func markFirst(since *atomic.Pointer[time.Time]) { since.CompareAndSwap(nil, new(time.Now())) }
 
 // prove gives a round that began at a version its goal, and returns why the round must end. alone says that no other apiserver could take it.
-// An apiserver holds a consistent read until its cache has caught up, or for 3 s. That brings a quiet cache to the store's version, and shows a late one early.
+// Since 1.31 an apiserver holds a consistent read until its cache has caught up, or for 3 s. That brings a quiet cache to the store's version, and shows a late one early.
 func (f *Feed) prove(ctx context.Context, server apiserver, others []apiserver, from uint64, alone bool) error {
 	began := time.Now()
 	goal, failure := f.readGoal(ctx, server, others)
@@ -120,15 +123,15 @@ func (f *Feed) markUnknown() {
 }
 
 // judge takes how a round has ended, and returns that, or errMissed if it has had all its time and still missed its goal.
-func (f *Feed) judge(ctx context.Context, server apiserver, end error) error {
+func (f *Feed) judge(ctx context.Context, server apiserver, servers []apiserver, end error) error {
 	f.mu.Lock()
-	missed := f.goal != 0
+	missed := f.goal
 	f.goal = 0
 	f.mu.Unlock()
 	switch {
-	case !missed:
+	case missed == 0:
 		return end
-	case end == nil && f.lacksCache(ctx, server): // so it sends no bookmarks, and its watch is the store's own
+	case end == nil && (f.cachesAreBelow(ctx, servers, missed) || f.lacksCache(ctx, server)): // one with no cache sends no bookmarks, and its watch is the store's own
 		f.markCurrent()
 		return nil
 	}
@@ -139,6 +142,14 @@ func (f *Feed) judge(ctx context.Context, server apiserver, end error) error {
 	markFirst(&f.doubtedSince)
 	f.failed.note(server)
 	return errMissed
+}
+
+// cachesAreBelow reports whether each apiserver says that its cache has yet to come to a version.
+func (f *Feed) cachesAreBelow(ctx context.Context, servers []apiserver, version uint64) bool {
+	return !slices.ContainsFunc(servers, func(server apiserver) bool {
+		cached, err := f.cacheVersion(ctx, server)
+		return err != nil || cached >= version
+	})
 }
 
 func (f *Feed) isBehind() bool { return lasted(&f.missedSince, missPatience) }

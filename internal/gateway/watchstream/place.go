@@ -13,9 +13,11 @@ var seed = maphash.MakeSeed()
 //
 // An apiserver writes one object at a time. But the store deletes many at one version, when a lease of Events ends or a range is deleted.
 // So a deletion's version is complete only once a later one, or a bookmark, has come.
+// Until then the reader rewinds, if it can: it asks for that version again, and drops the events that it knows by their names.
 type Place struct {
 	version uint64
 	partway bool
+	forgone bool     // the rewind
 	had     []uint64 // the events of version, hashed
 	repeats []uint64 // those that the present answer brings again, sorted
 }
@@ -23,18 +25,24 @@ type Place struct {
 // Partway reports whether more events of the last one's version may follow.
 func (p *Place) Partway() bool { return p.partway }
 
-// Complete returns the version up to which the reader has had every event, or 0 if its last event had none.
-func (p *Place) Complete() uint64 {
-	if p.partway {
+// Rewinds reports whether the next answer is to bring the last event's version again.
+func (p *Place) Rewinds() bool { return p.partway && !p.forgone }
+
+// ForgoRewind is for when no apiserver has the version before the last event's. It holds until a later version comes.
+func (p *Place) ForgoRewind() { p.forgone = true }
+
+// ResumeAfter returns the version after which the next answer is to begin, or 0 if the last event had none.
+func (p *Place) ResumeAfter() uint64 {
+	if p.Rewinds() {
 		return p.version - 1
 	}
 	return p.version
 }
 
-// Rewind comes before a new answer, which must be of the events after Complete.
+// Rewind comes before a new answer, which must be of the events after ResumeAfter.
 func (p *Place) Rewind() {
 	p.repeats = nil
-	if p.partway {
+	if p.Rewinds() {
 		p.repeats = slices.Sorted(slices.Values(p.had))
 	}
 }
@@ -56,14 +64,12 @@ func (p *Place) Take(event Event, version uint64) (isNew bool) {
 		return false
 	}
 	p.had = append(p.had, id)
+	p.forgone = p.forgone || len(event.Name) == 0 // a table, whose bytes also differ from one answer to the next
 	p.partway = version != 0 && (p.partway || event.Type == watch.Deleted)
 	return true
 }
 
 // identity tells apart the events of one version, whatever their order.
 func (e Event) identity() uint64 {
-	if len(e.Name) == 0 { // a table
-		return maphash.Bytes(seed, e.Object)
-	}
 	return maphash.Comparable(seed, [2]uint64{maphash.Bytes(seed, e.Namespace), maphash.Bytes(seed, e.Name)})
 }
