@@ -13,6 +13,6 @@
 | Forward them after a second | A busy apiserver is slow too, and would get every node's list |
 | Always read at version 0 for them | A late apiserver would give every node old objects, beside one that is current |
 
-**Test.** `TestOnlyListsAtVersion0AreAnsweredWithoutTheStore`, which failed before.
+**Test.** `TestAListAtVersion0IsAnsweredWithoutTheStoreAndAConsistentOneIsNot`, which failed before.
 
 **Cost.** Such a list still takes about a second. Under load an apiserver may have two lists of one resource to make at once, and a caller of version 0 may get one as old as that apiserver's cache, as it would with no gateway.

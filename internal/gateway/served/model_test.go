@@ -249,17 +249,19 @@ func TestAFeedGoesOnAtAPIServersThatBeganAtItsLastDeletion(t *testing.T) {
 }
 
 func TestAFeedGivesUpALogThatOnlyALateAPIServerCanContinue(t *testing.T) {
-	inWorld(t, 2, false, func(w *world) {
-		w.run(20*time.Second, 4, func() {})
-		w.run(20*time.Second, 4, func() { w.afflict(1, dead); w.afflict(0, late) })
-		reached, _ := w.feed.version()
-		w.run(35*time.Second, 4, func() { w.afflict(1, sound) })
-		if !w.feed.Outdated(reached) || w.feed.Outdated(w.version) {
-			w.t.Error("the old log's callers would stay at the late apiserver, or new ones would list again")
-		}
-		w.run(30*time.Second, 4, func() {}) // in which the new log catches up
-		w.wantAllServed()
-	})
+	for seed, servedAfter := range map[uint64]time.Duration{0: 40 * time.Second, 2: 50 * time.Second} { // the second's reads are slow
+		inWorld(t, seed, false, func(w *world) {
+			w.run(20*time.Second, 4, func() {})
+			w.run(20*time.Second, 4, func() { w.afflict(1, dead); w.afflict(0, late) })
+			reached, _ := w.feed.version()
+			w.run(35*time.Second, 4, func() { w.afflict(1, sound) })
+			if !w.feed.Outdated(reached) || w.feed.Outdated(w.version) {
+				w.t.Error("the old log's callers would stay at the late apiserver, or new ones would list again")
+			}
+			w.run(servedAfter-35*time.Second, 4, func() {}) // in which the new log catches up
+			w.wantAllServed()
+		})
+	}
 }
 
 func TestWatchesEndIfTheirFeedStaysBehindApiserversThatAreCurrent(t *testing.T) {

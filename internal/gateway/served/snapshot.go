@@ -32,6 +32,7 @@ type Snapshot struct {
 	server          *Server
 	users           atomic.Int64
 	consistent      bool        // or else it is read at version 0
+	least           uint64      // a version to which the cache had come before that read, or 0
 	begun           atomic.Bool // to arrive
 }
 

@@ -26,7 +26,7 @@ const (
 	fetchTimeout = 30 * time.Second
 	// A snapshot is used again for this long, if nothing changes. After a failure, none is fetched for as long.
 	snapshotLife = 10 * time.Second
-	// A consistent read waits for the store. If it has brought nothing for this long, the callers of version 0 get what an apiserver's cache has.
+	// A consistent read waits for the store. If it has brought nothing for this long, the callers that name a version get what an apiserver's cache has.
 	storePatience = time.Second
 )
 
@@ -49,6 +49,7 @@ type snapshots struct {
 type waiter struct {
 	take       func(*Snapshot)
 	anyVersion bool
+	least      uint64 // the version that it names, or 0
 }
 
 // Snapshot gives take the objects for a read that an apiserver has accepted, or nil if it must be forwarded. take must not wait, and may run before Snapshot returns.
@@ -63,7 +64,7 @@ func (f *Feed) Snapshot(read Read, take func(*Snapshot)) {
 	case read.gzip:
 		s = &f.snapshots[gzippedList]
 	}
-	s.serve(waiter{take, read.anyVersion})
+	s.serve(waiter{take, read.anyVersion, read.Version})
 }
 
 func (s *snapshots) serve(w waiter) {
@@ -132,20 +133,28 @@ func (s *snapshots) endBatch(failed bool) (batch []waiter) {
 	return batch
 }
 
-// passToCache gives up the callers of version 0.
+// passToCache gives up the callers that name a version. One that is ahead of the cache comes back, and stays.
 func (s *snapshots) passToCache() {
 	var leaving []waiter
 	leaves := func(w waiter) bool {
-		if w.anyVersion {
+		named := w.anyVersion || w.least != 0
+		if named {
 			leaving = append(leaving, w)
 		}
-		return w.anyVersion
+		return named
 	}
 	s.mu.Lock()
 	s.batch, s.waiting = slices.DeleteFunc(s.batch, leaves), slices.DeleteFunc(s.waiting, leaves)
 	s.mu.Unlock()
 	for _, w := range leaving {
-		s.fromCache.serve(w)
+		s.fromCache.serve(waiter{take: func(cached *Snapshot) {
+			if cached == nil || cached.least >= w.least {
+				w.take(cached)
+				return
+			}
+			cached.release()
+			s.serve(waiter{take: w.take})
+		}})
 	}
 }
 
@@ -197,6 +206,9 @@ func (s *snapshots) fetchFrom(server apiserver) (*Snapshot, error) {
 		}
 		cancel()
 	}()
+	if !snapshot.consistent {
+		snapshot.least, _ = f.cacheVersion(ctx, server) // without which it serves only version 0
+	}
 	var err error
 	if s.form == initialEvents || s.form == gzippedInitialEvents {
 		err = snapshot.readInitialEvents(ctx, f, server, s.form == gzippedInitialEvents)

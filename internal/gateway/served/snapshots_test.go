@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestOnlyListsAtVersion0AreAnsweredWithoutTheStore(t *testing.T) {
+func TestAListAtVersion0IsAnsweredWithoutTheStoreAndAConsistentOneIsNot(t *testing.T) {
 	inWorld(t, 0, false, func(w *world) {
 		answers := map[bool]chan *Snapshot{true: make(chan *Snapshot, 2), false: make(chan *Snapshot, 2)}
 		w.run(time.Second, 4, func() { w.afflict(0, late); w.afflict(1, late) })
@@ -23,6 +23,24 @@ func TestOnlyListsAtVersion0AreAnsweredWithoutTheStore(t *testing.T) {
 		time.Sleep(2 * fetchTimeout)
 		if len(answers[true]) > 0 || len(answers[false]) != 2 || <-answers[false] != nil {
 			w.t.Error("a list is answered twice, or the consistent ones are not forwarded")
+		}
+	})
+}
+
+func TestAListThatNamesAVersionIsAnsweredByACacheOnlyIfThatHasComeToIt(t *testing.T) {
+	inWorld(t, 0, false, func(w *world) {
+		w.run(time.Second, 4, func() { w.afflict(0, late); w.afflict(1, late) })
+		reached, ahead := make(chan *Snapshot, 2), make(chan *Snapshot, 2)
+		w.feed.Snapshot(Read{Version: firstVersion}, func(s *Snapshot) { reached <- s })
+		w.feed.Snapshot(Read{Version: firstVersion + 1}, func(s *Snapshot) { ahead <- s })
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		if len(reached) != 1 || <-reached == nil || len(ahead) > 0 {
+			w.t.Fatal("the list at the caches' version has no objects, or the one that is ahead is answered")
+		}
+		time.Sleep(2 * fetchTimeout)
+		if len(reached) > 0 || len(ahead) != 1 || <-ahead != nil {
+			w.t.Error("a list is answered twice, or the one that is ahead is not forwarded")
 		}
 	})
 }
