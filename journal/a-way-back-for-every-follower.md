@@ -29,6 +29,8 @@ To keep that short, the follower first has the leader shorten its history and sa
 
 It checks the majority twice: before it closes its core, and afterwards, when it can acknowledge no more. A peer with a gap does not count, since this replica may be one of the quorum that holds that gap.
 
+It [does not delete for room that another writer would take](bugs/a-replica-deleted-its-files-for-nothing.md), which the first version did.
+
 **A wrong guess.** A follower asked for its snapshot once the state had shrunk to 1.25 times the keys. In the new test that never came, and it waited its whole 30 s.
 A state measures unsaved history in periods of 1 MiB, so it said 3.1 MB for a snapshot of 2.1. The limit now has 2 MiB of slack.
 

@@ -26,6 +26,7 @@ const (
 
 // A diskReserve is the free space that one replica must leave on its disk.
 type diskReserve struct {
+	size  int64 // of the disk
 	floor int64 // with less than this free, its shard refuses busy writers
 	quiet int64 // how far below the floor quiet writers may take this replica
 	mates int64 // the replicas of its shard that share the disk, itself included
@@ -39,7 +40,7 @@ type diskReserve struct {
 // wraps files so that its writes fail before the disk is full, whatever its leader admits.
 func reserveDisk(files disk.FS, size int64, dir string, self *topology.Replica, cluster *topology.Cluster) (diskReserve, disk.FS) {
 	reserved := min(size/reservedDiskParts, mostReservedBytes)
-	var r diskReserve
+	r := diskReserve{size: size}
 	for _, shard := range cluster.Shards {
 		for _, other := range shard.Replicas {
 			if shard.Served() == self.Shard.Served() && other.Machine.Host == self.Machine.Host {

@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 func TestTheFullestDiskDecidesUnlessItIsAHopelessMinority(t *testing.T) {
@@ -46,5 +48,25 @@ func TestASmallSnapshotIsAwaitedThoughItNeedsTheReserve(t *testing.T) {
 	r := diskReserve{saved: 100, least: 50}
 	if !r.allowsSnapshot(20, 99) || r.allowsSnapshot(30, 99) || r.allowsSnapshot(1, 49) {
 		t.Error("a snapshot may take a quarter of what is free, while the log takes writes")
+	}
+}
+
+func TestFilesAreNotDeletedForRoomThatAnotherWriterWouldTake(t *testing.T) {
+	const mib = 1 << 20
+	cluster := topology.Default(2379)
+	for name, c := range map[string]struct {
+		shard             string
+		size, files, free int64
+		want              bool
+	}{
+		"it has stopped at its reserve":         {"pods", 10_000 * mib, 1000 * mib, 127 * mib, true},
+		"another program has filled the disk":   {"pods", 10_000 * mib, 1000 * mib, 0, false},
+		"a critical replica keeps no reserve":   {"leases", 10_000 * mib, 1000 * mib, 4096, false},
+		"the lease log has taken the last MiBs": {"pods", 150 * mib, 128 * mib, 0, true},
+	} {
+		reserve, _ := reserveDisk(nil, c.size, "", cluster.Shard(c.shard).Replicas[0], cluster)
+		if got := reserve.wouldKeep(c.files, c.free); got != c.want {
+			t.Errorf("%s: %t", name, got)
+		}
 	}
 }

@@ -84,10 +84,17 @@ var errFilesInTheWay = errors.New("no space is left for the leader's snapshot be
 
 // roomWithoutFiles returns the room that a replica would have if it abandoned its log, given what is free.
 func (s *saver) roomWithoutFiles(free int64) catchUpRoom {
-	if !s.replayed() || s.gauge.saving.Load() {
+	files := s.log.Sizes().Total
+	if !s.replayed() || s.gauge.saving.Load() || !s.diskReserve.wouldKeep(files, free) {
 		return s.diskReserve.catchUpRoom(free)
 	}
-	return s.diskReserve.catchUpRoom(free + s.log.Sizes().Total)
+	return s.diskReserve.catchUpRoom(free + files)
+}
+
+// wouldKeep reports whether a replica could count on the room of its files if it deleted them. It stops writing at its reserve, so if
+// that has gone, another writer has filled the disk and would take that room too. Files that are most of the disk are themselves the cause.
+func (r diskReserve) wouldKeep(files, free int64) bool {
+	return r.least > 0 && free >= r.least/2 || files > r.size/2
 }
 
 // takeSteps takes those of a follower whose log is of use through an index.
