@@ -104,11 +104,11 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 	if kvs[0].CreateRevision != seen.Header.Revision {
 		t.Fatalf("%v lacks the lost key's create_revision, %d", kvs[0], seen.Header.Revision)
 	}
+	created := func(result string, offset int64) clientv3.Cmp {
+		return clientv3.Compare(clientv3.CreateRevision("/k/1"), result, seen.Header.Revision+offset)
+	}
 	expectRefusal := func(where string, client *clientv3.Client) {
 		t.Helper()
-		created := func(result string, offset int64) clientv3.Cmp {
-			return clientv3.Compare(clientv3.CreateRevision("/k/1"), result, seen.Header.Revision+offset)
-		}
 		for _, lost := range [][]clientv3.Cmp{{created("=", 0)}, {created(">", -1), created("<", 1)}} {
 			for _, op := range []clientv3.Op{clientv3.OpGet("/k/1"), clientv3.OpDelete("/k/1")} {
 				if done, err := client.Txn(patient(t)).If(lost...).Then(op).Commit(); !errors.Is(err, rpctypes.ErrCompacted) {
@@ -118,6 +118,13 @@ func TestRecoverGivesNoCreateRevisionASecondCreator(t *testing.T) {
 		}
 	}
 	expectRefusal("after the recovery", client)
+	c.WaitReady()
+	leader := c.Leader("default")
+	c.Pause(leader) // so the router resends it, and cannot know whether it has run
+	done, err := client.Txn(patient(t)).If(created(">", -1), created("<", 1)).Then(clientv3.OpDelete("/k/1")).Commit()
+	if c.Resume(leader); err == nil || errors.Is(err, rpctypes.ErrNoSpace) { // a slow election ends in a timeout
+		t.Fatalf("a Txn that was sent again gave %v, %v", done, err)
+	}
 	c.WaitReady()
 	expectRefusal("in restored stripes", chosenLeases{c, t, client}.restored("shards: [{name: default, stripes: 2, replicas: 1}]").client)
 	run(t, c, "split", "/k/", "moved", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)

@@ -112,7 +112,8 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.refused = true
 		return nil
 	}
-	w.Command.Unaffordable = w.InDoubt && in.lacksSpaceAgain(w)
+	unsure := w.InDoubt && in.boundsUnsureCreate(w.Command.Op)
+	w.Command.Unaffordable = unsure || w.InDoubt && in.lacksSpaceAgain(w)
 	if in.from.conn.Version < version.KeyReads && !w.Permit.IsZero() && in.settlesByKey() {
 		w.Tied = true // its router is being hung up on, and cannot show that no read of its key has overtaken it
 	}
@@ -120,6 +121,9 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.pass()
 	}
 	in.received.Add(&in.from.Router, &w)
+	if unsure {
+		in.received.RefuseAs(shardapi.Compacted)
+	}
 	in.nameKeys(&w.Command)
 	if op := w.Command.Op; in.stripe != nil && (op == shardapi.OpPut || op == shardapi.OpTxn) {
 		in.received.NameLeases(&in.request)
@@ -208,13 +212,18 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if in.stripe != nil && op != shardapi.OpMirror && op != shardapi.OpOpenSession && in.stripe.mirrors() {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
-	if op == shardapi.OpTxn && in.store.Load().BoundsUnsureCreate(&in.request) {
+	if in.boundsUnsureCreate(op) {
 		return shardapi.Reply{Code: shardapi.Compacted}
 	}
 	if in.stripingRefuses(&w.Command) || in.leases.refuses(&w.Command, in.store.Load().QueuedDirectives, in.now) {
 		return proposer.Crowded
 	}
 	return in.afford(w)
+}
+
+// boundsUnsureCreate needs a Txn to have been parsed.
+func (in *intake) boundsUnsureCreate(op shardapi.Op) bool {
+	return op == shardapi.OpTxn && in.store.Load().BoundsUnsureCreate(&in.request)
 }
 
 func (c *core) beaconLocked(now time.Duration) shardapi.Beacon {

@@ -9,6 +9,8 @@
 **Fix.** A compare by order is judged by the nearest revision that passes it too. Entries must replay as they ran, so the leader refuses such a write before it is logged. That is sound since no write gives a key an unsure `create_revision`.
 To refuse every compare on such a key would also refuse "does it exist", which is sure, and with which every mutex begins.
 
+That left [a resent Txn and wider bounds](a-resent-txn-passes-for-a-lost-key.md).
+
 **Cost.** A Txn with such a compare takes the store's lock once more. It is refused even if the compare is in a branch that is not taken. Kubernetes sends none.
 
 **What stays.** A client that reads the key and compares in its own memory sends only a get. The refusal is still "compacted", since clients know no other error for a revision that the store cannot answer for.

@@ -75,14 +75,14 @@ func (k *keys) noteUnsureCreates(spans shardapi.UnsureCreates) {
 func (x *execution) comparesUnsureCreate(txn *etcdwire.Op) (unsure bool) {
 	for i := txn.FirstCompare; i < txn.EndCompare && len(x.store.unsureCreates) > 0 && !unsure; i++ {
 		c := &x.request.Compares[i]
-		unsure = c.Target == pb.Compare_CREATE && x.meetsUnsureCreate(c, c.Number)
+		unsure = c.Target == pb.Compare_CREATE && x.store.unsureCreates.Has(c.Number) && x.meetsUnsureCreate(c)
 	}
 	return unsure
 }
 
-// meetsUnsureCreate reports whether a revision is unsure, and one of a compare's keys was created at such a one.
-func (x *execution) meetsUnsureCreate(c *etcdwire.Compare, revision int64) (unsure bool) {
-	if spans := x.store.unsureCreates; spans.Has(revision) {
+// meetsUnsureCreate reports whether one of a compare's keys has an unsure create_revision.
+func (x *execution) meetsUnsureCreate(c *etcdwire.Compare) (unsure bool) {
+	if spans := x.store.unsureCreates; len(spans) > 0 {
 		x.scan(c.Key, c.End, mvcc.At(x.revision), func(v *mvcc.Version) bool {
 			unsure = spans.Has(v.Create())
 			return !unsure
@@ -91,27 +91,21 @@ func (x *execution) meetsUnsureCreate(c *etcdwire.Compare, revision int64) (unsu
 	return unsure
 }
 
-// createBound returns the nearest create_revision that passes a compare by order, or 0. etcd has no other way to say "at least" or "at most".
-func createBound(c *etcdwire.Compare) int64 {
-	switch {
-	case c.Target != pb.Compare_CREATE || c.Number <= 0:
-	case c.Result == pb.Compare_GREATER:
-		return c.Number + 1
-	case c.Result == pb.Compare_LESS:
-		return c.Number - 1
-	}
-	return 0
+// boundsCreate reports whether a compare puts a bound on create_revisions, and so asks more than whether its keys exist.
+func boundsCreate(c etcdwire.Compare) bool {
+	return c.Target == pb.Compare_CREATE && (c.Result == pb.Compare_GREATER && c.Number > 0 || c.Result == pb.Compare_LESS && c.Number > 1)
 }
 
-// boundsUnsureCreate is comparesUnsureCreate for the bounds in any of a request's branches, two of which can single a revision out.
+// boundsUnsureCreate is comparesUnsureCreate for the bounds in any of a request's branches. However wide they are,
+// their client may know that only its own key, which was lost, was created between them.
 func (x *execution) boundsUnsureCreate(compares []etcdwire.Compare) bool {
-	return slices.ContainsFunc(compares, func(c etcdwire.Compare) bool { return x.meetsUnsureCreate(&c, createBound(&c)) })
+	return slices.ContainsFunc(compares, func(c etcdwire.Compare) bool { return boundsCreate(c) && x.meetsUnsureCreate(&c) })
 }
 
-// BoundsUnsureCreate reports whether a leader must keep a write out of the log, whose entries run without that rule.
+// BoundsUnsureCreate reports whether a leader must refuse a write, since entries run without that rule.
 // It need not wait for earlier writes, since none gives a key an unsure create_revision.
 func (s *Store) BoundsUnsureCreate(r *etcdwire.Request) bool {
-	if !slices.ContainsFunc(r.Compares, func(c etcdwire.Compare) bool { return createBound(&c) != 0 }) {
+	if !slices.ContainsFunc(r.Compares, boundsCreate) {
 		return false // without the lock
 	}
 	x := s.beginRead(nil)

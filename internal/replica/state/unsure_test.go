@@ -82,7 +82,11 @@ func TestABoundAtAnUnsureCreateRevisionIsRefusedWhileItsKeyLives(t *testing.T) {
 	}
 	expect("unsure", pb.Compare_GREATER, unsure-1, true)
 	expect("unsure", pb.Compare_LESS, unsure+1, true)
+	expect("unsure", pb.Compare_GREATER, unsure-2, true)
+	expect("unsure", pb.Compare_LESS, unsure+1000, true)
 	expect("unsure", pb.Compare_GREATER, 0, false)
+	expect("unsure", pb.Compare_LESS, 1, false)
+	expect("sure", pb.Compare_LESS, unsure+1, false)
 	expect("sure", pb.Compare_LESS, sure+1, false)
 	s.do(shardapi.OpDeleteRange, etcdwire.AppendBytes(nil, 1, []byte("unsure")), shardapi.OK)
 	expect("unsure", pb.Compare_LESS, unsure+1, false)

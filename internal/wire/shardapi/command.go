@@ -15,7 +15,7 @@ type Command struct {
 	Seq     uint64
 	Floor   uint64 // the session awaits no answer below this number, so none below it may run
 	Op      Op
-	// Unaffordable marks a later attempt that the leader has no space for. It gets an earlier attempt's outcome, or else OverBudget.
+	// Unaffordable marks a later attempt that the leader has no space for, or must refuse for its compares. It gets an earlier attempt's outcome, or else OverBudget.
 	Unaffordable bool
 	Body         []byte
 	// Packed, unless it is empty, is the value of Body's first put, in the form of package packing.
