@@ -127,7 +127,7 @@ func reopenCommand() *cobra.Command {
 	acceptDataLoss := cmd.Flags().Bool("accept-data-loss", false, "open shards that an import has not finished loading, with the keys that they have")
 	return onFile(cmd, func(client *adminapi.Client, _ []string) error {
 		return onAllShards(cmd, client, func(ctx context.Context, client *adminapi.Client) error {
-			return migrate.Reopen(ctx, client.Cluster, client.Trust, *acceptDataLoss)
+			return migrate.Reopen(ctx, client, *acceptDataLoss)
 		})
 	})
 }

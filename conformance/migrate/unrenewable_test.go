@@ -61,6 +61,28 @@ func TestNoLeaseIsRenewedOrWinsALockAcrossAReopen(t *testing.T) {
 	}
 }
 
+func TestReopenRefusesBesideAReleaseThatWouldRenewEarlierLeases(t *testing.T) {
+	t.Parallel()
+	old := harness.Release(t, harness.NewestRelease)
+	takeTurn(t)
+	cluster := harness.New(t, harness.Options{Config: small})
+	this := cluster.Executable
+	cluster.Executable = old
+	cluster.Up()
+	cluster.Executable = this
+	leased(t, cluster.Client(""), 1, 600)
+	succeed(t, cluster, "reopen") // no lease has been in an etcd
+	exportSnapshot(t, cluster)
+	refuse(t, cluster, "runs an earlier release", "reopen")
+
+	cluster.Stop()
+	cluster.Up()
+	succeed(t, cluster, "reopen")
+	if _, err := cluster.Client("").KeepAliveOnce(t.Context(), 1); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("a keep-alive gave %v", err)
+	}
+}
+
 func TestNoExportMakesARestoredLeaseRenewable(t *testing.T) {
 	t.Parallel()
 	const keyless, withKeys, later = 1, 2, 3

@@ -50,6 +50,8 @@ type Status struct {
 	// Mirror says that a new stripe has yet to take over its keys, and Opened that it has.
 	Mirror bool `json:"mirror,omitempty"`
 	Opened bool `json:"opened,omitempty"`
+	// HeedsReopening is false only in an earlier release, beside which `keyspace reopen` refuses.
+	HeedsReopening bool `json:"heeds_reopening"`
 	// Edition is, in an ordering group, the number of the one that serves.
 	Edition uint64 `json:"edition,omitempty"`
 	// Unstriped says that its state is that of a shard without stripes, and Retired that of a stripe which has handed its keys over.
@@ -196,7 +198,7 @@ func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
 }
 
 func (p *process) status() Status {
-	s := Status{ID: p.ID, Member: p.self.RaftID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.Share().BudgetBytes}
+	s := Status{ID: p.ID, HeedsReopening: true, Member: p.self.RaftID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.Share().BudgetBytes}
 	c := p.core.Load()
 	if c == nil {
 		s.LogClosed = true

@@ -18,6 +18,8 @@ type Status struct {
 	SendsAway string `json:"sends_away,omitempty"`
 	// Uncertified has the endpoints whose host the router's certificate does not list.
 	Uncertified []string `json:"uncertified,omitempty"`
+	// HeedsReopening is false only in an earlier release, beside which `keyspace reopen` refuses.
+	HeedsReopening bool `json:"heeds_reopening"`
 	// Lineage is the first that the router followed. It is restarted to follow another.
 	Lineage uint64 `json:"lineage,omitempty"`
 }
@@ -33,7 +35,7 @@ type ShardStatus struct {
 func (r *router) handleAdmin(mux *http.ServeMux) {
 	firstLineage := r.cluster.Kin.Lineage()
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Kin.Lineage())}
+		status := Status{ID: r.self.ID, HeedsReopening: true, SendsAway: r.doorman.Why(), Lineage: cmp.Or(firstLineage, r.cluster.Kin.Lineage())}
 		self := cmp.Or(r.cluster.Latest().Router(r.self.ID), r.self) // its names change without a restart
 		status.Uncertified = slices.DeleteFunc(self.Endpoints(self.Ports[0]), r.trust.Covers)
 		for _, s := range r.servedShards() {

@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // reopenGap is for an etcd that began beyond where a restore would. In a restore's
@@ -19,19 +18,23 @@ const reopenGap = 1 << 36
 // Reopen lifts the fence that an export has left around a cluster. After a cutover clients
 // may have seen etcd's revisions, so every shard goes past those before any opens.
 // They may also have put keys on their leases there, so those become unrenewable.
-func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store, acceptDataLoss bool) error {
-	shards := connectShards(cluster, store)
+func Reopen(ctx context.Context, client *adminapi.Client, acceptDataLoss bool) error {
+	shards := connectShards(client.Cluster, client.Trust)
 	defer shards.close()
-	if err := shards.endImport(ctx, acceptDataLoss); err != nil {
+	if err := shards.endImport(ctx, client, acceptDataLoss); err != nil {
 		return err
 	}
-	if _, err := shards.exported(ctx); err != nil { // before an import is disturbed
+	found, err := shards.exported(ctx) // before an import is disturbed
+	if err == nil && found.closed > 0 {
+		err = checkAllHeedReopening(ctx, client)
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := shards.takeOver(ctx); err != nil {
 		return err
 	}
-	found, err := shards.exported(ctx)
+	found, err = shards.exported(ctx)
 	if err == nil && found.closed > 0 {
 		leap := shardapi.Leap{Epoch: uint64(time.Now().Unix()), Past: slices.Max(append(found.to.Revisions, 0)), Gap: reopenGap}
 		err = all(found.fenced, func(s *shard) error {
@@ -57,7 +60,7 @@ func (s *shard) stepPastLeases(ctx context.Context, step shardapi.Step, record h
 
 // endImport opens the shards that an import is loading, with the keys that they have. Only the operator
 // knows whether they were recovered from a log before its cutover, or whether it has yet to cut over.
-func (s *shardSide) endImport(ctx context.Context, acceptDataLoss bool) error {
+func (s *shardSide) endImport(ctx context.Context, client *adminapi.Client, acceptDataLoss bool) error {
 	var closed []*shard
 	for _, each := range s.all {
 		switch move, err := each.MoveState(ctx); {
@@ -75,6 +78,9 @@ func (s *shardSide) endImport(ctx context.Context, acceptDataLoss bool) error {
 	}
 	if len(closed) == 0 {
 		return nil
+	}
+	if err := checkAllHeedReopening(ctx, client); err != nil {
+		return err
 	}
 	if _, err := s.takeOver(ctx); err != nil {
 		return err
