@@ -25,6 +25,6 @@ Locks, elections and both exports use it. No mark is copied to a new part, so no
 A shard is known to have lost nothing while its revision is below the first epoch. That errs on the safe side for one that has imported a revision over 2^30.
 
 **Cost.** A win reads the home and each part, where it read one shard. In a shard that has ever had a loss, Lock, Campaign, Leader and Observe wait or fail while one of those is down, as that lease's keep-alives do.
-An export of such a cluster reads each lease and part once more before its freeze or in it, or both. None of this was timed.
+An export of such a cluster at first read each lease and part once more, in its freeze. None of this was timed, and [that was a mistake](bugs/one-reopen-makes-every-export-freeze-long.md).
 
 Reading this change again found two faults before it landed. A Revoke between the reads of a part and its home made a sound lease look lost, so the part is read once more. And the next export's cutover overwrote the record of a reopening, which a repeat of that export needs.

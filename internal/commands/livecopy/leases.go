@@ -3,6 +3,7 @@ package livecopy
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -74,14 +75,26 @@ func byName(all []*Shard) leaseparts.Shards {
 	}
 }
 
-// Remnants returns what is left of the TTL leases that have ended in only some of a cluster's shards.
-func Remnants(ctx context.Context, all ...*Shard) (found []leaseparts.Remnant, err error) {
-	var names []string
+func namesOf(all []*Shard) (names []string) {
 	for _, s := range all {
 		names = append(names, s.Name)
 	}
+	return names
+}
+
+// TakeCensus reads all of a cluster's TTL leases.
+func TakeCensus(ctx context.Context, all ...*Shard) (census leaseparts.Census, err error) {
 	err = all[0].persistInSteps(ctx, func() (err error) {
-		found, err = byName(all).Remnants(ctx, names)
+		census, err = byName(all).TakeCensus(ctx, namesOf(all))
+		return err
+	})
+	return census, err
+}
+
+// Remnants returns what is left of the TTL leases that have ended in only some of a cluster's shards.
+func Remnants(ctx context.Context, all ...*Shard) (found []leaseparts.Remnant, err error) {
+	err = all[0].persistInSteps(ctx, func() (err error) {
+		found, err = byName(all).Remnants(ctx, namesOf(all))
 		return err
 	})
 	return found, err
@@ -94,7 +107,21 @@ func PruneLeases(ctx context.Context, cluster *topology.Cluster, all ...*Shard) 
 		return err
 	}
 	return Each(ctx, ParallelCalls, found, func(ctx context.Context, r leaseparts.Remnant) error {
-		home := leaseparts.Home{Name: r.Shard, Shards: byName(all), Holders: func() []string { return cluster.Holders(r.Shard) }}
-		return all[0].persistInSteps(ctx, func() error { return home.Prune(ctx, r) })
+		return all[0].persistInSteps(ctx, func() error { return homeIn(cluster, r.Shard, all).Prune(ctx, r) })
 	})
+}
+
+func homeIn(cluster *topology.Cluster, name string, all []*Shard) leaseparts.Home {
+	return leaseparts.Home{Name: name, Shards: byName(all), Holders: func() []string { return cluster.Holders(name) }}
+}
+
+// AwaitsRevoke reports whether the shard has yet to learn, or to do, what another has decided about a Revoke.
+func (s *Shard) AwaitsRevoke(ctx context.Context) (bool, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseChores, Body: codec.AppendInt([]byte{byte(shardapi.SettleIntents)}, math.MinInt64)})
+	return len(reply.Body) > 0, err
+}
+
+// SettleRevokes tries once to do in s what the other shards have decided.
+func SettleRevokes(ctx context.Context, cluster *topology.Cluster, s *Shard, all ...*Shard) error {
+	return homeIn(cluster, s.Name, all).DoChore(ctx, shardapi.SettleIntents, nil)
 }

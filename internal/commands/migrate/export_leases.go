@@ -45,9 +45,10 @@ func (s *shardSide) timers(holder *shard) []*shard {
 }
 
 // ownedLeases are the leases that each shard has granted or loaded, by the IDs that they are to have in etcd: see export_successors.go.
+// Each OwnLease keeps the ID that its client knows.
 type ownedLeases map[*shard]map[int64]shardapi.OwnLease
 
-func (s *shardSide) ownedLeases(ctx context.Context) (owned ownedLeases, err error) {
+func (s *shardSide) ownedLeases(ctx context.Context, remnants []leaseparts.Remnant) (owned ownedLeases, err error) {
 	owned = ownedLeases{}
 	for _, each := range s.all {
 		owned[each], err = each.ownLeases(ctx)
@@ -55,7 +56,7 @@ func (s *shardSide) ownedLeases(ctx context.Context) (owned ownedLeases, err err
 			return nil, err
 		}
 	}
-	return owned, s.nameSuccessors(ctx, owned)
+	return owned, s.nameSuccessors(ctx, owned, remnants)
 }
 
 // standInTTL is for keys whose own lease has just ended, and whose deletions are on their way.
@@ -172,16 +173,16 @@ func (l shardLease) checkIsSame(other shardLease) error {
 
 // wantedLeases returns the lease that each ID must stand for in each target: in those that have its keys, or else in the main one.
 // clash tells of an ID that would stand for two.
-func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shardLease, clash, err error) {
-	owned, err := m.shards.ownedLeases(ctx)
+func (m *exporter) wantedLeases(ctx context.Context, remnants []leaseparts.Remnant) (wanted map[etcdLease]shardLease, clash, err error) {
+	owned, err := m.shards.ownedLeases(ctx, remnants)
 	if err != nil {
 		return nil, nil, err
 	}
 	wanted, withKeys := map[etcdLease]shardLease{}, map[livecopy.LeaseUse]bool{}
-	want := func(e *etcd, l shardLease) {
-		clash = cmp.Or(clash, l.checkIsSame(wanted[etcdLease{e, l.ID}]))
-		l.Remaining = max(l.Remaining, wanted[etcdLease{e, l.ID}].Remaining)
-		wanted[etcdLease{e, l.ID}] = l
+	want := func(as etcdLease, l shardLease) {
+		clash = cmp.Or(clash, l.checkIsSame(wanted[as]))
+		l.Remaining = max(l.Remaining, wanted[as].Remaining)
+		wanted[as] = l
 	}
 	for _, use := range append(m.Held(), m.successors.uses()...) {
 		if m.attached.keys[etcdLease{use.To.(*etcd), use.ID}] == 0 { // they are gone, and may have been an earlier lease's
@@ -190,7 +191,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 		for _, s := range m.shards.timers(use.From.(*shard)) {
 			if l, ok := owned[s][use.ID]; ok {
 				withKeys[livecopy.LeaseUse{From: s, ID: use.ID}] = true
-				want(use.To.(*etcd), shardLease{l, s})
+				want(etcdLease{use.To.(*etcd), use.ID}, shardLease{l, s})
 				break
 			}
 			if _, ok := owned[s][successorOf(use.ID)]; ok {
@@ -201,7 +202,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 	for s, leases := range owned {
 		for id, l := range leases {
 			if !withKeys[livecopy.LeaseUse{From: s, ID: id}] {
-				want(m.etcds.all[0], shardLease{l, s})
+				want(etcdLease{m.etcds.all[0], id}, shardLease{l, s})
 			}
 		}
 	}
@@ -248,8 +249,7 @@ func (s *shardSide) remnants(ctx context.Context, frozen bool) ([]leaseparts.Rem
 	return remnants, err
 }
 
-func (m *exporter) leaveOutRemnants(ctx context.Context, wanted map[etcdLease]shardLease, frozen bool) error {
-	remnants, err := m.shards.remnants(ctx, frozen)
+func (m *exporter) leaveOutRemnants(wanted map[etcdLease]shardLease, remnants []leaseparts.Remnant) {
 	for _, r := range remnants {
 		for _, e := range m.etcds.all {
 			if l, ok := wanted[etcdLease{e, r.ID}]; ok && l.of.Name == r.Shard {
@@ -257,7 +257,6 @@ func (m *exporter) leaveOutRemnants(ctx context.Context, wanted map[etcdLease]sh
 			}
 		}
 	}
-	return err
 }
 
 // clockSlack allows for the shards' clocks and etcd's running at different rates.
@@ -269,14 +268,16 @@ func (m *exporter) settleLeases(ctx context.Context, frozen bool) error {
 	if err := m.shards.checkMovable(ctx); err != nil {
 		return err
 	}
-	wanted, clash, err := m.wantedLeases(ctx)
+	remnants, err := m.shards.remnants(ctx, frozen)
+	if err != nil {
+		return err
+	}
+	wanted, clash, err := m.wantedLeases(ctx, remnants)
 	if err := cmp.Or(err, clash); err != nil {
 		return err
 	}
 	read := time.Now()
-	if err := m.leaveOutRemnants(ctx, wanted, frozen); err != nil {
-		return err
-	}
+	m.leaveOutRemnants(wanted, remnants)
 	m.lasting = wanted
 	err = each(ctx, slices.Collect(maps.Keys(wanted)), func(ctx context.Context, l etcdLease) error {
 		ours := wanted[l]

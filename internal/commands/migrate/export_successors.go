@@ -3,15 +3,14 @@ package migrate
 import (
 	"context"
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strconv"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -29,29 +28,56 @@ func (s *shardSide) mayHaveLostWrites(ctx context.Context) (bool, error) {
 }
 
 // nameSuccessors puts one in the place of each unrenewable lease. A shard with a part gets one too, since the home may have lost the lease.
-func (s *shardSide) nameSuccessors(ctx context.Context, owned ownedLeases) error {
+// A remnant gets none, in any shard, so its keys are left out as any remnant's are.
+func (s *shardSide) nameSuccessors(ctx context.Context, owned ownedLeases, remnants []leaseparts.Remnant) error {
 	if needed, err := s.mayHaveLostWrites(ctx); err != nil || !needed {
 		return err
 	}
 	stores := s.stores()
+	census, err := livecopy.TakeCensus(ctx, stores...)
+	if err != nil {
+		return err
+	}
 	return all(s.all, func(holder *shard) error {
 		timed, err := holder.TimedLeases(ctx)
 		if err != nil {
 			return err
 		}
+		dropRemnants(timed, owned[holder], holder.Name, remnants)
 		var mu sync.Mutex
-		return each(ctx, slices.Collect(maps.Values(timed)), func(ctx context.Context, l shardapi.OwnLease) error {
+		succeed := func(l shardapi.OwnLease) {
+			mu.Lock()
+			defer mu.Unlock()
+			delete(owned[holder], l.ID)
+			l.Loaded = true // several shards' are one lease
+			owned[holder][successorOf(l.ID)] = l
+		}
+		var unknown []shardapi.OwnLease
+		for id, l := range timed {
+			if unrenewable, known := census.Unrenewable(holder.Name, id); unrenewable {
+				succeed(l)
+			} else if !known {
+				unknown = append(unknown, l)
+			}
+		}
+		return each(ctx, unknown, func(ctx context.Context, l shardapi.OwnLease) error {
 			unrenewable, err := holder.HasUnrenewable(ctx, l.ID, stores...)
 			if unrenewable {
-				mu.Lock()
-				defer mu.Unlock()
-				delete(owned[holder], l.ID)
-				l.ID, l.Loaded = successorOf(l.ID), true // several shards' are one lease
-				owned[holder][l.ID] = l
+				succeed(l)
 			}
 			return err
 		})
 	})
+}
+
+// dropRemnants takes out of a shard's leases and parts those that are remnants, or parts of one. own are its leases alone.
+func dropRemnants(timed, own map[int64]shardapi.OwnLease, shard string, remnants []leaseparts.Remnant) {
+	for _, r := range remnants {
+		_, listed := r.PartIn(shard)
+		if _, isAnother := own[r.ID]; r.Shard == shard || listed && !isAnother {
+			delete(timed, r.ID)
+		}
+	}
 }
 
 // idInEtcd returns the lease that a key is to have, given the shards that may time its own. It reports false if that has ended.

@@ -11,11 +11,19 @@ func fenceStep(level shardapi.FenceLevel) shardapi.Step {
 	return shardapi.Step{Op: shardapi.OpFreeze, Body: shardapi.Fence{Level: level}.Append(nil)}
 }
 
-// fenceWrites raises a fence that lapses unless the cluster is closed in time.
-func (s *shardSide) fenceWrites(ctx context.Context) error {
+// lapsingFence stands until the cluster is closed, if that is in time.
+func lapsingFence() shardapi.Step {
 	step := fenceStep(shardapi.NoWrites)
 	step.Lapse = livecopy.FenceLapse
-	return s.stepAll(ctx, step)
+	return step
+}
+
+// fenceWrites raises a lapsingFence, behind which every shard can be read.
+func (s *shardSide) fenceWrites(ctx context.Context) error {
+	if err := s.stepAll(ctx, lapsingFence()); err != nil {
+		return err
+	}
+	return s.finishRevokes(ctx)
 }
 
 // closeFor fences the cluster for good, and stops its reads too, which would now go stale. A shard whose fence has lapsed refuses.

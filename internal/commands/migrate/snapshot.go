@@ -98,7 +98,7 @@ func (s *shardSide) prepareSnapshot(ctx context.Context, say func(string, ...any
 	if err != nil {
 		return err
 	}
-	owned, err := s.ownedLeases(ctx)
+	owned, err := s.ownedLeases(ctx, nil)
 	if err == nil {
 		_, err = owned.ttls()
 	}
@@ -140,11 +140,11 @@ func (s *shardSide) readSnapshot(ctx context.Context) (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	owned, err := s.ownedLeases(ctx)
+	remnants, err := s.remnants(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	remnants, err := s.remnants(ctx, true)
+	owned, err := s.ownedLeases(ctx, remnants)
 	if err != nil {
 		return nil, err
 	}

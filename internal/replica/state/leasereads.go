@@ -79,9 +79,9 @@ func (x *execution) listUntimedParts(from int64) {
 	})
 }
 
-func (x *execution) listLeasesInParts() {
+func (x *execution) listLeasesInParts(withPartless bool) {
 	x.eachLease(math.MinInt64, func(l lease) bool {
-		if f := x.store.leases.facts(l.id, 0); f.Kind == shardapi.OpenPart || f.Kind == shardapi.WholeLease && len(f.Parts) > 0 {
+		if f := x.store.leases.facts(l.id, 0); f.Kind == shardapi.OpenPart || f.Kind == shardapi.WholeLease && (withPartless || len(f.Parts) > 0) {
 			var room [128]byte
 			x.out = codec.AppendBytes(x.out, f.Append(room[:0]))
 		}

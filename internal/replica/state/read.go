@@ -221,7 +221,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		x.listOwnLeases(len(body) > 0)
 		return shardapi.OK
 	case shardapi.OpLeasesInParts:
-		x.listLeasesInParts()
+		x.listLeasesInParts(len(body) > 0)
 		return shardapi.OK
 	case shardapi.OpLeaseChores:
 		return x.listLeaseChores(body)

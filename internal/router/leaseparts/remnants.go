@@ -1,13 +1,11 @@
 package leaseparts
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -47,11 +45,9 @@ func (shards Shards) Remnants(ctx context.Context, names []string) ([]Remnant, e
 func (shards Shards) unmatched(ctx context.Context, names []string) (map[shardapi.LeasePart]Remnant, error) {
 	sides := map[shardapi.LeasePart]Remnant{}
 	for _, name := range names {
-		reply, err := shards.read(ctx, name, shardapi.OpLeasesInParts, nil)
-		for r := codec.NewReader(reply.Body); err == nil && r.Len() > 0; {
-			facts, malformed := shardapi.ParseLeaseFacts(r.Bytes())
+		err := shards.eachInParts(ctx, name, nil, func(facts shardapi.LeaseFacts) {
 			parts := facts.Parts
-			if err = cmp.Or(r.Err(), malformed); facts.Kind == shardapi.OpenPart {
+			if facts.Kind == shardapi.OpenPart {
 				parts = []shardapi.LeasePart{{ID: facts.ID, Number: facts.Number, Shard: name}}
 			}
 			for _, part := range parts {
@@ -61,7 +57,7 @@ func (shards Shards) unmatched(ctx context.Context, names []string) (map[shardap
 					sides[part] = Remnant{name, facts}
 				}
 			}
-		}
+		})
 		if err != nil {
 			return nil, err
 		}

@@ -75,7 +75,7 @@ func (shards Shards) vouchFor(ctx context.Context, shard string, held shardapi.L
 }
 
 func (h Home) vouch(ctx context.Context, lease shardapi.LeaseFacts) error {
-	if lease.Unrenewable || lostUnderVersion10(lease) {
+	if isMarked(lease) {
 		return ErrUnrenewable
 	}
 	older := make([]bool, len(lease.Parts))
@@ -89,6 +89,9 @@ func (h Home) vouch(ctx context.Context, lease shardapi.LeaseFacts) error {
 	}
 	return err
 }
+
+// isMarked reports whether a lease's home knows by itself that it is unrenewable.
+func isMarked(lease shardapi.LeaseFacts) bool { return lease.Unrenewable || lostUnderVersion10(lease) }
 
 // wasTimed is false for an earlier release's record, whose holder may not know it by that number though it has lost nothing: see untimed.go.
 func wasTimed(part shardapi.LeasePart) bool { return part.Number >= shardapi.FirstPartNumber }

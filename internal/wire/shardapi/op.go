@@ -79,7 +79,7 @@ const (
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive, but of each stripe's own present, and also once the shard has moved out
 	OpLeaseFacts                     // LeasePart, of which a home needs only the ID, and perhaps the name of a home; replies with LeaseFacts
 	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
-	OpLeasesInParts                  // no body; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
+	OpLeasesInParts                  // no body, or a true Bool for all leases, which earlier releases ignore; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
 	OpGets                           // keys, each after its length; replies with an answer for each: see etcdwire.AppendGetResponse
 	OpKeepHistory                    // no body either way; says that a watcher is late. Version 10 answers Malformed
 )
