@@ -13,10 +13,12 @@ Each pass is dated from when its test began. A test that is made once for each s
 
 | For | The clock runs | A pass is renewed by |
 |---|---|---|
-| Events | While an apiserver is ready, has renewed its own Lease in the last 12 s, or the store cannot show those Leases | Tests alone |
+| Events | While an apiserver passes its own checks, has renewed its own Lease in the last 12 s, or the store cannot show those Leases | Tests alone |
 | Renewals | While an apiserver is ready and the Leases' shard answers | Tests. Also each renewal of an apiserver's own Lease under the gateway's key, while the one that passed is ready and has given no sign of a restart |
 
-Renewals keep their limit of 10 minutes beside apiservers that run and are not ready.
+Renewals keep their limit of 10 minutes beside apiservers that run and are not ready. They end after 30 s if one of those passes its own checks, and no Lease is renewed here.
+
+A stall of the gateway itself shows nobody's silence. `clearance/stalls.go` keeps those spans, and the clock and the mirrors leave them out.
 
 ## Options
 
@@ -43,7 +45,7 @@ A run of our own with a real apiserver then showed renewals still direct 32 s af
 A restart now shows by a refused or ended connection, or by a check that finds another process. The model's holders stay the same, which failed two cases until this was fixed.
 The first form of that fix dropped all confirmations at a restart. The same run showed renewals stop the moment that a long untested apiserver was killed, which is how an overload often ends.
 What was confirmed before a restart now stands, and `TestRenewalsOutlastAPIServersThatDieOfAnOverload` checks it.
-The unchanging holder also means that an apiserver of that release which dies as it starts counts for 12 s at each start. `TestAPIServersThatDieAsTheyStartStopNoWrite` holds only for new holders.
+The unchanging holder also made an apiserver that dies as it starts count for 12 s at each start. A write of its Lease is now taken for a process's first if it is out of step, and the gateway has seen an apiserver start since the last.
 
 One of 120 seeds then failed: both apiservers were gone, came back shedding, and renewals stopped after 27 s. That is the rule for a restart, and the model had not counted a return from being gone as one.
 
@@ -55,6 +57,12 @@ One of 120 seeds then failed: both apiservers were gone, came back shedding, and
 - An apiserver with an audit policy that returns after 30 s has each namespace's Events forwarded until that is tested again.
 
 ## What is left
+
+An apiserver may restart with another store for everything, where the gateway cannot reach it. Take two histories: in one it dies at some instant, and in the other it does that.
+In both, the gateway's dials fail alike, this store gets no further write from it, and nodes send the same requests. The gateway has no other input, so it acts alike in both.
+Renewals must go on in the first, so they do in the second. Each is replaced in 10 s, and its node is marked as it would be if this gateway refused it, unless another gateway could have served it.
+Events are lost for good, so they end after an hour with no apiserver ready. `TestWritesEndBesideAnAPIServerThatMovesItsLeasesBeyondACut` marks it.
+The proof does not cover one that moves only some resources and still writes `masterleases` here. The gateway does not read those keys.
 
 A proxy that keeps the gateway's connections open through a restart hides that, until a check is answered.
 

@@ -20,6 +20,7 @@ func TestATokenOutlastsThe401OfAStartingAPIServer(t *testing.T) {
 			w.WriteHeader(http.StatusUnauthorized)
 		}
 	})
+	listener := makeSeverable(t, a)
 	node := r.start(a).client(nil)
 	known := func() bool { return r.handler.callers.Of(nil, token).Known }
 	node.call("PUT", leasePath, "a", "Authorization: "+token).want(t, 200)
@@ -33,6 +34,7 @@ func TestATokenOutlastsThe401OfAStartingAPIServer(t *testing.T) {
 
 	refuses.Store(true)
 	a.unready.Store(true)
+	listener.sever()
 	eventually(t, "a 401 that counts neither for a request nor for a review", func() bool {
 		r.handler.callers.Answered(caller, http.StatusOK, true) // in case a probe has timed out, so that the apiserver passed for a busy one
 		return node.call("PUT", leasePath, "a", "Authorization: "+token).status == http.StatusUnauthorized && known() && !reviewIsRefused()

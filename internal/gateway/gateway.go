@@ -150,7 +150,7 @@ func (g *Gateway) beat(ctx context.Context) {
 		g.handler.statuses.Stats()
 		g.handler.arrivals.Stats()
 		g.handler.others.Stats()
-		g.options.Pulse(g.handler.direct.Renews() && !g.apiservers.Ready() && !g.handler.isolated.Load())
+		g.options.Pulse(g.handler.direct.Renews() && (!g.apiservers.Ready() || g.handler.direct.Clearance.GoesByLastRules()) && !g.handler.isolated.Load())
 	}
 }
 

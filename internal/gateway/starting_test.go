@@ -103,11 +103,7 @@ func TestAQuickRestartsRefusalIsNotPassedOn(t *testing.T) {
 			http.Error(w, "forbidden", http.StatusForbidden)
 		}
 	})
-	listener := &severingListener{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
-	server := &http.Server{Handler: a.Config.Handler, ErrorLog: a.Config.ErrorLog}
-	go func() { _ = server.Serve(tls.NewListener(listener, a.TLS)) }()
-	t.Cleanup(func() { server.Close() })
-	a.URL = "https://" + listener.Addr().String()
+	listener := makeSeverable(t, a)
 	r.start(a)
 
 	a.unready.Store(true)
@@ -120,6 +116,16 @@ func TestAQuickRestartsRefusalIsNotPassedOn(t *testing.T) {
 		return a.served.Load() > 0
 	})
 	got.want(t, 503)
+}
+
+// makeSeverable moves an apiserver to a severingListener, before a gateway is given it.
+func makeSeverable(t *testing.T, a *apiserver) *severingListener {
+	listener := &severingListener{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}
+	server := &http.Server{Handler: a.Config.Handler, ErrorLog: a.Config.ErrorLog}
+	go func() { _ = server.Serve(tls.NewListener(listener, a.TLS)) }()
+	t.Cleanup(func() { server.Close() })
+	a.URL = "https://" + listener.Addr().String()
+	return listener
 }
 
 // A severingListener ends its connections as the death of a process does, with no word from TLS.

@@ -40,6 +40,7 @@ type Bearers struct {
 	mu         sync.Mutex
 	known      map[[sha256.Size]byte]*bearer
 	answeredAt time.Time // for any token
+	readyAt    time.Time // when an apiserver last was
 }
 
 type bearer struct {
@@ -73,9 +74,18 @@ func newBearers(ctx context.Context, anyReady func() bool, whoIs func(identity.C
 		for pause.For(ctx, bearerFreshness) {
 			b.mu.Lock()
 			maps.DeleteFunc(b.known, func(_ [sha256.Size]byte, old *bearer) bool {
-				return !old.reviewing && time.Since(old.askedAt) > bearerFreshness && time.Now().After(old.leaseUntil)
+				return !old.reviewing && time.Since(old.askedAt) > bearerFreshness && time.Now().After(old.limit)
 			})
 			b.mu.Unlock()
+		}
+	}()
+	go func() {
+		for pause.For(ctx, askEvery) {
+			if anyReady() {
+				b.mu.Lock()
+				b.readyAt = time.Now()
+				b.mu.Unlock()
+			}
 		}
 	}()
 	return b
@@ -99,13 +109,14 @@ func (b *Bearers) Node(caller identity.Caller, resource Resource) *identity.User
 		b.known[hash] = known
 	}
 	if now.Sub(known.askedAt) > bearerReviewedAfter && !known.reviewing {
-		known.reviewing = true
+		known.askedAt, known.reviewing = now, true
 		go b.review(caller, known)
 	}
-	if now.Before(known.leaseUntil) {
+	nobodyAnswers := now.Sub(b.answeredAt) > Freshness && !b.anyReady()
+	if nobodyAnswers || now.Before(known.leaseUntil) {
 		known.leaseUntil = known.from(now)
 	}
-	if now.Before(known.eventsUntil) && now.Sub(b.answeredAt) > Freshness && !b.anyReady() {
+	if nobodyAnswers && known.eventsUntil.After(b.readyAt) && known.eventsUntil.After(b.answeredAt) {
 		known.eventsUntil = known.from(now)
 	}
 	until := known.eventsUntil
@@ -135,7 +146,7 @@ func (b *Bearers) review(caller identity.Caller, known *bearer) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err != nil && !hasStatus(err, http.StatusUnauthorized) { // nothing else is about the token
-		known.askedAt, known.reviewing = found.askedAt, false
+		known.leaseUntil, known.reviewing = known.from(time.Now()), false
 		return
 	}
 	*known, b.answeredAt = found, time.Now()

@@ -58,6 +58,15 @@ func TestATokenCountsOnlyWhileAnAPIServerVouchesForIt(t *testing.T) {
 			if b.Node(caller, Events) != nil {
 				t.Errorf("%s: the token still counts", name)
 			}
+			for name == "no answer" && time.Since(change) < longestUnanswered { // as in an overload
+				if b.Node(caller, Leases) == nil && time.Since(change) < longestUnanswered-settingTime {
+					t.Fatal("the token has stopped renewing early")
+				}
+				time.Sleep(time.Second)
+			}
+			if b.Node(caller, Leases) != nil {
+				t.Errorf("%s: the token still renews", name)
+			}
 		})
 	}
 }
@@ -90,14 +99,48 @@ func TestATokenOutlastsSilenceUntilItsLimit(t *testing.T) {
 				claims = fmt.Sprintf(`{"exp": %d}`, began.Add(c.expiry).Unix())
 			}
 			for ; time.Since(began) < c.ends+time.Minute; time.Sleep(10 * time.Second) {
+				synctest.Wait() // for the questions that end at this instant
 				age := time.Since(began)
 				for i := range tokens {
 					caller := identity.Caller{Authorization: fmt.Sprint("Bearer ", i, ".", base64.RawURLEncoding.EncodeToString([]byte(claims)), ".x"), Known: true}
-					if counts := b.Node(caller, Events) != nil; counts != (age > 0 && age < c.ends) && age != c.refusedAfter { // when a question that waited may just have been answered
-						t.Fatalf("%s: after %v, token %d counts: %t", name, age, i, counts)
+					resource := []Resource{Events, Leases}[i%2]
+					if counts := b.Node(caller, resource) != nil; counts != (age > 0 && age < c.ends) && age != c.refusedAfter { // when a question that waited may just have been answered
+						t.Fatalf("%s: after %v, token %d counts for %v: %t", name, age, i, resource, counts)
 					}
 					synctest.Wait()
 				}
+			}
+		})
+	}
+}
+
+func TestAnIdleTokenCountsAgainOnlyIfNobodyAnswersAboutIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		ready  bool
+		status int
+		want   [3]bool // for its first renewal, its next, and an Event
+	}{
+		"no apiserver": {false, http.StatusServiceUnavailable, [3]bool{true, true, true}},
+		"an overload":  {true, http.StatusTooManyRequests, [3]bool{false, true, false}},
+		"revoked":      {true, http.StatusUnauthorized, [3]bool{}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began, caller := time.Now(), identity.Caller{Authorization: "Bearer a", Known: true}
+			b := newBearers(t.Context(), func() bool { return c.ready }, func(identity.Caller) (authentication.UserInfo, error) {
+				if time.Since(began) > 0 {
+					return authentication.UserInfo{}, &upstream.StatusError{Code: c.status}
+				}
+				return authentication.UserInfo{Username: "system:node:a", Groups: []string{"system:nodes", "system:authenticated"}}, nil
+			})
+			b.Node(caller, Leases)
+			time.Sleep(longestUnanswered / 2)
+			first := b.Node(caller, Leases) != nil
+			synctest.Wait()
+			if got := [...]bool{first, b.Node(caller, Leases) != nil, b.Node(caller, Events) != nil}; got != c.want {
+				t.Errorf("%s: it counts: %v, and should: %v", name, got, c.want)
+			}
+			if time.Sleep(longestUnanswered / 2); b.Node(caller, Leases) != nil || b.Node(caller, Events) != nil {
+				t.Errorf("%s: it counts past its limit", name)
 			}
 		})
 	}

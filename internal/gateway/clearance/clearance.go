@@ -25,6 +25,7 @@
 //	keys.go        keeps which key it is known to encrypt with
 //	bearers.go     asks whose each token is
 //	clock.go       ends the findings, and knows what the apiservers' own Leases show
+//	stalls.go      knows when the gateway itself did not run
 //
 // Findings are kept only in memory, so a gateway that starts while no apiserver answers clears nothing. See journal/renewals-without-apiservers.md.
 package clearance
@@ -219,6 +220,9 @@ func (c *Clearance) ClearsAsARule(op Op) bool {
 	return v.inForce() && v.fault == nil
 }
 
+// GoesByLastRules reports whether nobody can show the present rules, as in their shard's outage. A gateway that started now would clear nothing.
+func (c *Clearance) GoesByLastRules() bool { return c.admission.evidence(Events).fault() != nil }
+
 // WhyForwarded is nil if writes of a kind were cleared as a rule at the last verdict. conclusive is false while evidence is only lacking.
 func (c *Clearance) WhyForwarded(op Op) (conclusive bool, reason error) {
 	v := c.verdicts[op].Load()
@@ -247,11 +251,11 @@ func (c *Clearance) undecided(op Op) bool {
 
 // publish sums the evidence up in verdicts, and logs each change.
 func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
-	anyReady := false
+	apiservers := absent
 	for _, i := range c.inspectors {
-		anyReady = i.noteReadiness() || anyReady
+		apiservers = max(apiservers, i.notePresence())
 	}
-	c.clock.advance(anyReady)
+	c.clock.advance(apiservers)
 	for _, op := range c.Ops {
 		files := c.files.Load()
 		sum, granted := c.sum(op, files)

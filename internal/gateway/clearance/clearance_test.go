@@ -73,7 +73,7 @@ func TestOneAPIServerMustPassAndNoneMayBeObjectedTo(t *testing.T) {
 		read := evidence{at: tc.rulesRead}
 		c := &Clearance{admission: &admission{namespaces: &mirror[labels.Set]{current: read}, quotas: &mirror[[]Resource]{current: read}}}
 		for _, e := range tc.apiservers {
-			i := &inspector{server: new(upstream.Server), clock: newClock(nil), heardAt: e.heardAt, general: passed}
+			i := &inspector{server: new(upstream.Server), clock: newClock(nil, newStalls()), heardAt: e.heardAt, general: passed}
 			i.findings[CreateEvent] = opFindings{permitted: passed, stored: e.stored, plugins: e.plugins, ordered: passed}
 			i.policy.Store(new(auditPolicy))
 			c.inspectors = append(c.inspectors, i)

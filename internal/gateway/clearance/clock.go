@@ -21,9 +21,12 @@ const (
 	findingsLast = 27 * time.Second
 	// Renewals stop once apiservers have served this long with none in touch, since one that is only overloaded looks the same as one beyond a cut.
 	renewalsStopAfter = 10 * time.Minute
+	// Events stop after this long with none in touch, whatever the store shows, since one that has taken its Lease to another store
+	// beyond a cut looks dead. It is kube-apiserver's default --event-ttl, so in a true outage Events would by then expire unread.
+	eventsStopAfter = time.Hour
 
-	// An apiserver renews a Lease of its own every 10 s, so each renewal shows that it serves for about this long.
-	renewalGap = 12 * time.Second
+	// An apiserver renews a Lease of its own every 10 s, so each renewal shows that it serves for about renewalGap.
+	renewalPeriod, renewalGap = 10 * time.Second, 12 * time.Second
 	// A Lease that states a renewal this recent is no old copy.
 	recentRenewal = time.Minute
 	// A reading of those Leases counts for this long.
@@ -32,6 +35,7 @@ const (
 
 var (
 	errLapsed = errors.New("it has passed no test of its settings for 30 s")
+	errMoved  = errors.New("it serves, passes no test, and renews no Lease of its own in this store")
 	errCutOff = errors.New("no apiserver answers the gateway, and the store does not show that all have stopped, so one may run with other settings: check --apiservers, --reserved-apiserver-hosts and the network")
 )
 
@@ -51,6 +55,15 @@ func earlier(a, b moment) moment {
 	return a
 }
 
+// A presence is the most that any of the gateway's apiservers shows of itself.
+type presence int
+
+const (
+	absent  presence = iota
+	serving          // it passes its own checks, but does not take the gateway for a front proxy
+	inTouch          // it is ready
+)
+
 // A clock decides when findings end. It is safe for concurrent use.
 //
 // It stands while no apiserver serves anybody, since none then applies other settings. One that is silent only to this gateway shows in the store,
@@ -58,12 +71,18 @@ func earlier(a, b moment) moment {
 // the operator has reserved: no node's write would have met its settings. See journal/when-findings-end.md.
 type clock struct {
 	reservedHosts []string
+	stalls        *stalls
 
 	mu           sync.Mutex
 	present      moment
 	contact      moment    // when an apiserver was last ready, or a check concluded
 	countedUntil time.Time // in present.served
 	servesUntil  time.Time // by the last renewal
+	// unseen is what was lost to stalls with no apiserver in touch. It ends Events until a read shows whether one served meanwhile.
+	unseen time.Duration
+	// unshown is for how long one has served out of touch, while the store answered and showed no renewal.
+	unshown   time.Duration
+	startedAt time.Time // when a new process last began to answer the gateway
 
 	holders    map[string]holder // of the Leases, by their names
 	renewed    moment            // when an unreserved apiserver last wrote its Lease under the gateway's key
@@ -74,14 +93,25 @@ type clock struct {
 	answeredAt time.Time        // when their shard last served or denied a read
 }
 
-// A new holder shows that an apiserver has started. The same one shows nothing: see newLease in k8s.io/component-helpers v0.34, which keeps it.
+// A holder is the process that last wrote an apiserver's Lease.
 type holder struct {
-	identity string
-	newAt    time.Time // zero unless it has written only once
+	identity  string
+	renewedAt time.Time // by its own clock
+	seenAt    time.Time
+	fresh     bool // it has written only once
+}
+
+// succeeds reports whether h is another process than last, given when the gateway last saw one start.
+//
+// A restart may keep the identity: see newLease in k8s.io/component-helpers v0.34. It then shows by a write out of step that follows a start.
+// Neither is enough alone, since an overload delays writes, and the one that started may have another Lease.
+func (h holder) succeeds(last holder, startedAt time.Time) bool {
+	gap := h.renewedAt.Sub(last.renewedAt)
+	return h.identity != last.identity || startedAt.After(last.seenAt) && (gap < renewalPeriod || gap > renewalGap)
 }
 
 func startClock(ctx context.Context, o Options) *clock {
-	c := newClock(o.ReservedHosts)
+	c := newClock(o.ReservedHosts, watchStalls(ctx))
 	go func() {
 		for ctx.Err() == nil {
 			began := time.Now()
@@ -89,15 +119,16 @@ func startClock(ctx context.Context, o Options) *clock {
 			reading, cancel := context.WithTimeout(ctx, downAfter)
 			leases, err := o.Store.APIServerLeases(reading)
 			cancel()
-			c.learn(leases, key.ID(), err)
+			c.learn(began, leases, key.ID(), err)
 			pause.For(ctx, askEvery-time.Since(began))
 		}
 	}()
 	return c
 }
 
-func newClock(reservedHosts []string) *clock {
-	return &clock{reservedHosts: reservedHosts, present: moment{wall: time.Now()}, leaseKeys: leaseKeys{}, holders: map[string]holder{}}
+func newClock(reservedHosts []string, stalls *stalls) *clock {
+	now := moment{wall: time.Now()}
+	return &clock{reservedHosts: reservedHosts, stalls: stalls, present: now, contact: now, leaseKeys: leaseKeys{}, holders: map[string]holder{}}
 }
 
 func (c *clock) now() moment {
@@ -109,22 +140,35 @@ func (c *clock) now() moment {
 func (c *clock) nowLocked() moment { return moment{time.Now(), c.present.served, c.present.ready} }
 
 // advance counts the time since its last call. While the store cannot show the Leases, an apiserver is taken to serve.
-func (c *clock) advance(anyReady bool) {
+func (c *clock) advance(apiservers presence) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	passed := now.Sub(c.present.wall)
+	passed, stalled := now.Sub(c.present.wall), c.stalls.since(c.present.wall)
 	c.present.wall = now
-	if anyReady || now.Before(c.servesUntil) || now.Sub(c.readAt) > readingLasts {
-		c.present.served += passed
-		c.countedUntil = now
+	if apiservers != absent || now.Before(c.servesUntil) || now.Sub(c.readAt)-c.stalls.since(c.readAt) > readingLasts {
+		c.present.served += passed + c.unseen
+		c.countedUntil, c.unseen = now, 0
+	} else {
+		c.unseen += stalled
 	}
-	if anyReady && now.Sub(c.answeredAt) < readingLasts {
+	if now.Sub(c.answeredAt) >= readingLasts {
+		passed = 0
+	}
+	switch apiservers {
+	case inTouch:
 		c.present.ready += passed
+		c.contact, c.unshown = c.present, 0
+	case serving:
+		c.unshown += passed
+	case absent:
 	}
-	if anyReady {
-		c.contact = c.present
-	}
+}
+
+func (c *clock) noteStart() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.startedAt = time.Now()
 }
 
 func (c *clock) noteContact() {
@@ -133,7 +177,8 @@ func (c *clock) noteContact() {
 	c.contact = c.present
 }
 
-func (c *clock) learn(leases map[string]store.Copy, key encryption.ID, err error) {
+// learn takes the result of a read that began at the given time.
+func (c *clock) learn(began time.Time, leases map[string]store.Copy, key encryption.ID, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err == nil || errors.Is(err, store.ErrDenied) {
@@ -151,18 +196,21 @@ func (c *clock) learn(leases map[string]store.Copy, key encryption.ID, err error
 		identity, host, renewedAt := readLease(stored.Value)
 		if c.revisions == nil {
 			c.live = time.Since(renewedAt) < recentRenewal || c.live
-			c.holders[name] = holder{identity: identity}
+			c.holders[name] = holder{identity: identity, renewedAt: renewedAt, seenAt: time.Now()}
 			continue
 		}
 		c.live = true
 		c.leaseKeys.learn(name, key, stored.Value != nil)
 		if identity == "" || !slices.Contains(c.reservedHosts, host) {
-			c.noteWrite(name, identity)
+			c.noteWrite(name, holder{identity: identity, renewedAt: renewedAt, seenAt: time.Now()})
 		}
 	}
 	c.revisions = revisions
 	if c.live {
 		c.readAt = time.Now()
+	}
+	if c.live && c.stalls.since(began) == 0 && time.Now().After(c.servesUntil) {
+		c.unseen = 0
 	}
 }
 
@@ -177,20 +225,22 @@ func readLease(value []byte) (identity, host string, renewedAt time.Time) {
 }
 
 // noteWrite counts a new holder only from its second write, and then from its first. So one that dies as it starts has served nobody.
-func (c *clock) noteWrite(lease, identity string) {
-	now, last := time.Now(), c.holders[lease]
-	if identity != "" {
-		c.renewed = c.nowLocked()
-		if identity != last.identity {
-			c.holders[lease] = holder{identity, now}
-			return
-		}
+func (c *clock) noteWrite(lease string, h holder) {
+	last := c.holders[lease]
+	if h.identity != "" {
+		c.renewed, c.unshown = c.nowLocked(), 0
+		h.fresh = h.succeeds(last, c.startedAt) && c.stalls.since(last.seenAt) < renewalPeriod // a longer stall may hide its first write
+		c.holders[lease] = h
+	} else {
+		c.holders[lease] = holder{identity: last.identity, seenAt: h.seenAt}
 	}
-	if !last.newAt.IsZero() {
-		c.present.served += min(now.Sub(last.newAt), now.Sub(c.countedUntil), renewalGap)
-		c.holders[lease] = holder{identity: identity}
+	if h.fresh {
+		return
 	}
-	c.servesUntil = now.Add(renewalGap)
+	if last.fresh {
+		c.present.served += min(h.seenAt.Sub(last.seenAt), h.seenAt.Sub(c.countedUntil), renewalGap)
+	}
+	c.servesUntil = h.seenAt.Add(renewalGap)
 }
 
 // lapse says why the tests that an apiserver passed at some moment no longer count for a resource, or returns nil.
@@ -202,7 +252,13 @@ func (c *clock) lapse(resource Resource, passed, same moment, key encryption.ID)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if resource == Events {
-		return c.lapseLocked(c.present.served - passed.served)
+		if time.Since(c.contact.wall) >= eventsStopAfter {
+			return errCutOff
+		}
+		return c.lapseLocked(c.present.served + c.unseen - passed.served)
+	}
+	if c.unshown >= findingsLast {
+		return errMoved
 	}
 	confirmed := earlier(same, c.renewed)
 	if confirmed.wall.Before(passed.wall) {

@@ -40,6 +40,7 @@ type inspector struct {
 	heardAt    time.Time // when it last answered a check
 	readySince time.Time // or zero
 	readyAt    moment    // when it last was
+	goneAt     time.Time // the last sign of an end after which it has answered
 	loadedAt   time.Time // when the check began that found its present settings
 	general    finding   // that it runs a compared or accepted release, and answers all the questions
 	checkedAt  moment    // when the last check began that general passed
@@ -101,17 +102,21 @@ func (i *inspector) passedAt(f *opFindings) moment {
 	return at
 }
 
-// noteReadiness reports whether the apiserver is ready.
-func (i *inspector) noteReadiness() bool {
+func (i *inspector) notePresence() presence {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	ready := i.server.Ready()
-	if ready {
-		i.readySince, i.readyAt = cmp.Or(i.readySince, time.Now()), i.clock.now()
-	} else {
-		i.readySince = time.Time{}
+	if goneAt := i.server.GoneAt(); goneAt.After(i.goneAt) && i.server.Answers() {
+		i.goneAt = goneAt
+		i.clock.noteStart()
 	}
-	return ready
+	if i.server.Ready() {
+		i.readySince, i.readyAt = cmp.Or(i.readySince, time.Now()), i.clock.now()
+		return inTouch
+	}
+	if i.readySince = (time.Time{}); i.server.Serves() {
+		return serving
+	}
+	return absent
 }
 
 func (i *inspector) learn(f *finding, err error) {

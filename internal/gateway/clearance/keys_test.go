@@ -46,7 +46,7 @@ func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
 		for op, want := range map[Op]error{CreateEvent: c.events, UpdateLease: c.leases} {
 			clearance, passed := new(Clearance), finding{passed: true}
 			for _, server := range c.apiservers {
-				i := &inspector{server: server, clock: newClock(nil), heardAt: time.Now(), readySince: time.Now().Add(-server.ago), general: passed}
+				i := &inspector{server: server, clock: newClock(nil, newStalls()), heardAt: time.Now(), readySince: time.Now().Add(-server.ago), general: passed}
 				i.clock.present.served = server.ago
 				i.clock.noteContact()
 				i.findings[op] = opFindings{permitted: passed, stored: passed, plugins: passed, ordered: passed, key: server.key}
@@ -63,12 +63,12 @@ func TestEveryReadyAPIServerMustHaveShownTheGatewaysKey(t *testing.T) {
 
 func TestAnAPIServersOwnLeaseUnderAnotherKeyStopsRenewals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, revision := newClock(nil), int64(0)
+		c, revision := newClock(nil, newStalls()), int64(0)
 		tested := c.now()
 		time.Sleep(time.Second)
 		renew := func(value []byte) {
 			revision++
-			c.learn(map[string]store.Copy{"a": {Value: value, Revision: revision}}, oldKey, nil)
+			c.learn(time.Now(), map[string]store.Copy{"a": {Value: value, Revision: revision}}, oldKey, nil)
 		}
 		want := func(when string, key encryption.ID, want error) {
 			got := c.lapse(Leases, tested, moment{}, key)

@@ -33,6 +33,7 @@ var errNotLocated = errors.New("the store is not known to hold them")
 type mirror[V any] struct {
 	*source
 	digest func(*object) (_ V, matters bool)
+	stalls *stalls
 
 	// These belong to run.
 	revision    int64  // of the last read of the store
@@ -48,7 +49,7 @@ type mirror[V any] struct {
 
 // startMirror returns a mirror of the collection at a path of the API, which works until ctx ends.
 func startMirror[V any](ctx context.Context, o Options, at string, digest func(*object) (V, bool)) *mirror[V] {
-	m := &mirror[V]{source: &source{path: at, store: o.Store, servers: o.APIServers}, digest: digest, versions: map[string]string{}, kept: map[string]map[string]V{}}
+	m := &mirror[V]{source: &source{path: at, store: o.Store, servers: o.APIServers}, digest: digest, stalls: watchStalls(ctx), versions: map[string]string{}, kept: map[string]map[string]V{}}
 	go m.keepLocating(ctx)
 	go m.run(ctx)
 	return m
@@ -72,11 +73,11 @@ func (m *mirror[V]) learn(began time.Time, err error) {
 	}
 }
 
-// hold takes a time at which there was nothing newer to be had. Rules that were not good until about then stay stale.
+// hold takes a time at which there was nothing newer to be had. Rules that were not good until about then, or until the gateway stalled, stay stale.
 func (m *mirror[V]) hold(at time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if at.Sub(m.held) < outageShowsWithin {
+	if at.Sub(m.held)-m.stalls.since(m.held) < outageShowsWithin {
 		m.held = at
 	}
 }

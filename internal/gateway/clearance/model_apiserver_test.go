@@ -30,14 +30,15 @@ import (
 type condition string
 
 const (
-	well      condition = "well"
-	slow      condition = "slow"      // it is ready, and each answer takes seconds
-	shedding  condition = "shedding"  // it is ready, and answers 429
-	frozen    condition = "frozen"    // requests hang
-	gone      condition = "gone"      // connections are refused
-	beginning condition = "beginning" // it has just started, and answers 403
-	cutOff    condition = "cut off"   // it serves others, and the gateway's requests hang. Deep overload looks the same
-	failing   condition = "failing"   // it is ready, and answers 500
+	well        condition = "well"
+	slow        condition = "slow"        // it is ready, and each answer takes seconds
+	shedding    condition = "shedding"    // it is ready, and answers 429
+	frozen      condition = "frozen"      // requests hang
+	gone        condition = "gone"        // connections are refused
+	beginning   condition = "beginning"   // it has just started, and answers 403
+	cutOff      condition = "cut off"     // it serves others, and the gateway's requests hang. Deep overload looks the same
+	distrustful condition = "distrustful" // it serves others, passes its checks, and answers the gateway with 401
+	failing     condition = "failing"     // it is ready, and answers 500
 	// In these two it is well, but for writes in the probe's namespace.
 	probeFails   condition = "failing probes"
 	probeRefused condition = "refusing probes"
@@ -70,7 +71,6 @@ type modelAPIServer struct {
 	flaw         flaw
 	starts       int
 	goneAt       time.Time
-	holder       int // of its Lease, which a restart keeps
 	metricsReads int
 	levels       map[string]auditapi.Level // of its audit policy, by namespace or "" for any other. It is nil if the gateway has no copy
 	audited      map[auditapi.Level]int
@@ -97,6 +97,16 @@ func (a *modelAPIServer) Ready() bool {
 	return condition == well || slices.Contains(untestable, condition)
 }
 
+func (a *modelAPIServer) Serves() bool {
+	condition, _, _ := a.state()
+	return condition == distrustful || a.Ready()
+}
+
+func (a *modelAPIServer) Answers() bool {
+	condition, _, _ := a.state()
+	return condition == beginning || a.Serves()
+}
+
 // runs reports whether the apiserver serves anybody.
 func (a *modelAPIServer) runs() bool {
 	condition, _, _ := a.state()
@@ -111,7 +121,7 @@ func (a *modelAPIServer) keepLease() {
 	a.renewedAt = time.Now()
 	_, flaw, _ := a.state()
 	value := fmt.Appendf(nil, `{"apiVersion": "coordination.k8s.io/v1", "kind": "Lease", "metadata": {"labels": {"kubernetes.io/hostname": %q}},
-		"spec": {"holderIdentity": "%d", "renewTime": %q}}`, a.name, a.holder, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
+		"spec": {"holderIdentity": "the same after a restart", "renewTime": %q}}`, a.name, a.renewedAt.UTC().Format(metav1.RFC3339Micro))
 	if flaw == encrypts {
 		value = nil
 	}
@@ -131,6 +141,8 @@ func (a *modelAPIServer) reach(ctx context.Context) error {
 			return &upstream.StatusError{Code: http.StatusTooManyRequests}
 		case condition == beginning:
 			return &upstream.StatusError{Code: http.StatusForbidden}
+		case condition == distrustful:
+			return &upstream.StatusError{Code: http.StatusUnauthorized}
 		case condition == failing:
 			return &upstream.StatusError{Code: http.StatusInternalServerError}
 		case condition == well, condition == probeFails, condition == probeRefused, condition == slow && time.Now().After(due):

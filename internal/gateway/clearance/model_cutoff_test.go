@@ -21,6 +21,7 @@ type unheardTimes struct {
 	uptime         map[*modelAPIServer]time.Duration
 	longest        time.Duration // for which one has run with no break
 	encryptingTime time.Duration // the same, of those that encrypt
+	movedTime      time.Duration // for which one has answered the gateway's checks, with its Leases in another store
 }
 
 // observeUnheard also has the apiservers renew their Leases.
@@ -43,6 +44,9 @@ func (w *world) observeUnheard() {
 			u.encrypted = true
 			u.encryptingTime += tick
 		}
+		if flaw == movesAway && a.Serves() {
+			u.movedTime += tick
+		}
 	}
 	u.away += tick
 	if len(u.uptime) > 0 {
@@ -54,14 +58,14 @@ func (u *unheardTimes) mustStop(op Op) bool {
 	if op.Resource() == Events {
 		return u.longest > settingTime
 	}
-	return u.longest > renewalTime+settingTime || u.encryptingTime > settingTime
+	return u.longest > renewalTime+settingTime || u.encryptingTime > settingTime || u.movedTime > settingTime
 }
 
 func (u *unheardTimes) mayStop(op Op) bool {
 	if op.Resource() == Events {
 		return u.away > 25*time.Second && u.ran > 5*time.Second
 	}
-	return u.ran > renewalTime-time.Minute || u.away > 25*time.Second && u.encrypted
+	return u.ran > renewalTime-time.Minute || u.away > 25*time.Second && u.encrypted || u.movedTime > doubtTime
 }
 
 // loseTheAPIServers has one run on with other settings, where the gateway cannot see them. The seed picks how, so that few seeds cover all ways.
@@ -74,7 +78,7 @@ func (w *world) loseTheAPIServers(seed uint64) {
 	}
 	w.pass(oneOf(w, 0, w.upTo(time.Minute)))
 	lasts := settingTime + w.upTo(time.Minute)
-	switch seed % 5 {
+	switch seed % 7 {
 	case 0: // it restarts beyond a cut
 		w.setFlaw(a, audits, 1)
 		w.become(a, cutOff)
@@ -91,6 +95,12 @@ func (w *world) loseTheAPIServers(seed uint64) {
 	case 4: // nothing changes, for longer than any overload
 		w.become(a, cutOff)
 		lasts += renewalTime
+	case 5: // it restarts with another store, and no trust in the gateway
+		w.setFlaw(a, movesAway, 1)
+		w.become(a, distrustful)
+	case 6: // it loses only that trust
+		w.setFlaw(a, flawless, 1)
+		w.become(a, distrustful)
 	}
 	w.pass(lasts)
 	w.become(a, gone)
@@ -161,19 +171,35 @@ func TestAReservedAPIServerStopsWritesOnlyIfItEncryptsLeases(t *testing.T) {
 	})
 }
 
-// That shows only if each start gives their Lease another holder.
 func TestAPIServersThatDieAsTheyStartStopNoWrite(t *testing.T) {
+	for _, period := range []time.Duration{8 * time.Second, 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			w := silenceAll(t, func(*modelStore) {})
+			a := w.apiservers[0]
+			w.become(a, beginning)
+			for end := time.Now().Add(renewalTime + time.Minute); time.Now().Before(end); time.Sleep(period - tick) {
+				w.setFlaw(a, flawless, 1)
+				time.Sleep(tick) // it listens before it writes
+				a.keepLease()
+				if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
+					t.Fatalf("a write has stopped after %v", time.Since(w.began))
+				}
+			}
+		})
+	}
+}
+
+func TestOneAPIServersStartsDoNotHideAnotherThatRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := silenceAll(t, func(*modelStore) {})
-		a := w.apiservers[0]
-		w.become(a, beginning)
-		for end := time.Now().Add(renewalTime + time.Minute); time.Now().Before(end); time.Sleep(8 * time.Second) {
-			w.setFlaw(a, flawless, 1)
-			a.holder++
-			a.keepLease()
-			if !w.clearance.InForce(CreateEvent) || !w.clearance.InForce(UpdateLease) {
-				t.Fatalf("a write has stopped after %v", time.Since(w.began))
-			}
+		w.become(w.apiservers[0], beginning)
+		w.become(w.apiservers[1], cutOff)
+		for end := time.Now().Add(settingTime + renewalGap); time.Now().Before(end); time.Sleep(tick) {
+			w.setFlaw(w.apiservers[0], flawless, 1)
+			w.apiservers[1].keepLease()
+		}
+		if w.clearance.InForce(CreateEvent) {
+			t.Error("Events go on")
 		}
 	})
 }
@@ -200,8 +226,11 @@ func TestRenewalsOutlastTheRulesShardAndAllAPIServers(t *testing.T) {
 			if w.clearance.InForce(CreateEvent) {
 				t.Error("an Event is cleared by rules that nobody can show")
 			}
+			if !w.clearance.GoesByLastRules() {
+				t.Error("the gateway takes its rules for current")
+			}
 			w.store.setDown(false)
-			if w.idle(ruleTime); !w.clearance.InForce(CreateEvent) {
+			if w.idle(ruleTime); !w.clearance.InForce(CreateEvent) || w.clearance.GoesByLastRules() {
 				t.Error("no Event is cleared, though the shard is back")
 			}
 		})

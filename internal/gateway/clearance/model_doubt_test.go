@@ -16,32 +16,60 @@ import (
 // untestable are the conditions of an apiserver that is ready, and may pass no test.
 var untestable = []condition{slow, shedding, failing, probeFails, probeRefused}
 
-// doubts say what has truly happened since the gateway last had the time to test every apiserver that runs.
+const (
+	// An apiserver that is well for so long has passed its tests.
+	testTime = checkEvery + longestRetryAfter + time.Second
+	// A doubt must last so long to end a finding, whose test or Lease may have been nearly due when that began.
+	doubtTime = findingsLast - renewalGap
+)
+
+// doubts say what has truly happened since the gateway last had the time to test each apiserver.
 type doubts struct {
-	calm      time.Duration // for which each has been well or silent, and one well
-	any       bool          // one has served without being well, or has come back, or the store was down
-	restarted bool
+	of    map[*modelAPIServer]*doubt
+	ranAt time.Time // when any apiserver last did
 	// flawed is for how long each has been ready with its present flaw, and the store up.
 	flawed map[*modelAPIServer]time.Duration
 }
 
+type doubt struct {
+	calm      time.Duration // for which it has been well, and the store up
+	served    time.Duration // for which any may have served
+	ready     time.Duration // for which any has been ready, and this one not both ready and unchanged
+	restarted bool
+	withheld  bool // it has answered so that the gateway may object
+}
+
+func (d *doubts) noteEnd(a *modelAPIServer) {
+	if of := d.of[a]; of != nil {
+		of.calm, of.restarted = 0, true
+	}
+}
+
 func (w *world) observeDoubts() {
-	d, anyWell := &w.doubts, false
-	for _, a := range w.apiservers {
+	d := &w.doubts
+	if w.stranger.runs() || slices.ContainsFunc(w.apiservers, (*modelAPIServer).runs) {
+		d.ranAt = time.Now()
+	}
+	for a, of := range d.of {
 		condition, flaw, _ := a.state()
-		anyWell = anyWell || condition == well
-		if condition != well && a.runs() || w.store.down {
-			d.calm, d.any = 0, true
-		}
 		if d.flawed[a] += tick; flaw == flawless || !a.Ready() || w.store.down {
 			d.flawed[a] = 0
 		}
-	}
-	if d.calm += tick; !anyWell {
-		d.calm = 0
-	}
-	if d.calm > 15*time.Second {
-		d.any, d.restarted = false, false
+		if of.calm += tick; condition != well || w.store.down {
+			of.calm = 0
+		}
+		if time.Since(d.ranAt) < renewalGap+askEvery || w.store.down {
+			of.served += tick
+		}
+		if a.Ready() && !of.restarted {
+			of.ready = 0
+		} else if slices.ContainsFunc(w.apiservers, (*modelAPIServer).Ready) {
+			of.ready += tick
+		}
+		of.withheld = of.withheld || condition == failing || condition == probeRefused && of.restarted
+		if of.calm > testTime {
+			*of = doubt{calm: of.calm}
+		}
 	}
 }
 
@@ -60,14 +88,20 @@ func (w *world) mustStopInDoubt(op Op) bool {
 	})
 }
 
+// mayStopInDoubt excuses renewals only if every apiserver has long been in doubt, and Events also if one that is ready has.
 func (w *world) mayStopInDoubt(op Op) bool {
-	if op.Resource() == Events {
-		return w.doubts.any
+	all := true
+	for a, of := range w.doubts.of {
+		long := of.ready > doubtTime
+		if op.Resource() == Events {
+			long = of.served > doubtTime
+		}
+		if of.withheld || long && op.Resource() == Events && a.Ready() {
+			return true
+		}
+		all = all && long
 	}
-	return w.doubts.restarted || slices.ContainsFunc(w.apiservers, func(a *modelAPIServer) bool {
-		condition, _, _ := a.state()
-		return condition == failing
-	})
+	return all
 }
 
 // changeUntested has apiservers take up a flaw, or restart with none, while they pass no test.

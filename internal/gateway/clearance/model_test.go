@@ -74,7 +74,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		obstacles: map[obstacle]bool{}, unwell: map[*modelAPIServer]time.Time{}, answered: map[*modelAPIServer]time.Time{},
 		knownGood: map[*modelAPIServer]bool{}, knownBad: map[*modelAPIServer]bool{}, judged: map[string]int{},
 		settings: Settings{Resources: []Resource{Events, Leases}, AuditPolicy: None, ReservedHosts: []string{reservedHost}},
-		doubts:   doubts{flawed: map[*modelAPIServer]time.Duration{}},
+		doubts:   doubts{flawed: map[*modelAPIServer]time.Duration{}, of: map[*modelAPIServer]*doubt{}},
 	}
 	w.store.set(modelKey{"namespaces", core.NamespaceNodeLease}, &core.Namespace{TypeMeta: kind("v1", "Namespace"), ObjectMeta: metav1.ObjectMeta{Name: core.NamespaceNodeLease}}, true)
 	w.store.set(modelKey{"mutatingadmissionpolicies", "idle"}, &admissionregistration.MutatingAdmissionPolicy{
@@ -86,6 +86,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 	for i := range 2 {
 		a := &modelAPIServer{name: fmt.Sprint("apiserver ", i), store: w.store, byRole: seed%2 == 1, condition: well, audited: map[auditapi.Level]int{}}
 		w.apiservers, w.unwell[a] = append(w.apiservers, a), w.began
+		w.doubts.of[a] = new(doubt)
 		a.keepLease()
 	}
 	w.stranger = &modelAPIServer{name: "the controllers' apiserver", store: w.store, condition: gone}
@@ -166,12 +167,9 @@ func (w *world) become(a *modelAPIServer, c condition) {
 	w.note(a, c)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	w.doubts.restarted = w.doubts.restarted || a.condition == gone && c != gone
 	if a.condition = c; c == gone {
 		a.goneAt = time.Now()
-	}
-	if c != frozen && c != gone {
-		w.doubts.calm, w.doubts.any = 0, true
+		w.doubts.noteEnd(a)
 	}
 }
 
@@ -186,7 +184,8 @@ func (w *world) setFlaw(a *modelAPIServer, f flaw, restarts int) {
 	a.flaw, a.starts = f, a.starts+restarts
 	if restarts > 0 {
 		a.goneAt = time.Now()
-		a.renewedAt, w.doubts.restarted, w.doubts.calm = time.Time{}, true, 0
+		a.renewedAt = time.Time{}
+		w.doubts.noteEnd(a)
 	}
 }
 

@@ -33,6 +33,20 @@ func TestRenewalsGoOnBesideAnAPIServerThatTheGatewayWasNotToldOf(t *testing.T) {
 	knownbug.Shows(t, "renewals stop after 10 minutes in which only an unknown apiserver runs", stopped)
 }
 
+// To the gateway this is the same as the death of all apiservers: see journal/when-findings-end.md.
+func TestWritesEndBesideAnAPIServerThatMovesItsLeasesBeyondACut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := silenceAll(t, func(*modelStore) {})
+		w.setFlaw(w.apiservers[0], movesAway, 1)
+		w.become(w.apiservers[0], cutOff)
+		var lost error
+		if w.idle(settingTime); w.clearance.InForce(CreateEvent) || w.clearance.InForce(UpdateLease) {
+			lost = errors.New("writes are cleared")
+		}
+		knownbug.Shows(t, "a gateway writes to the old store beside an apiserver that it cannot reach, and that keeps its Leases elsewhere", lost)
+	})
+}
+
 func TestAGatewayThatRestartsWithNoAPIServerGoesOnRenewing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := silenceAll(t, func(*modelStore) {})

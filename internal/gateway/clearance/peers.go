@@ -14,6 +14,8 @@ import (
 // An APIServer is an upstream.Server, or a model of one.
 type APIServer interface {
 	String() string
+	Answers() bool
+	Serves() bool
 	Ready() bool
 	Health() int32
 	GoneAt() time.Time

@@ -124,9 +124,9 @@ func (s *Set) Review(ctx context.Context, caller identity.Caller, path string, r
 	return decode(r, response, review)
 }
 
-// MayMistakeToken reports whether an answer is the 401 of an apiserver that is starting, and may not know good tokens yet. One that is only overloaded is believed.
+// MayMistakeToken reports whether an answer is the 401 of an apiserver that is starting, and may not know good tokens yet. One that has been ready since is believed.
 func (s *Server) MayMistakeToken(status int) bool {
-	return status == http.StatusUnauthorized && (s.start.underWay() || s.health.Load() == unready)
+	return status == http.StatusUnauthorized && (s.start.underWay() || s.health.Load() == unready && !s.start.over.Load())
 }
 
 func (s *Server) request(ctx context.Context, method, path, body string) *http.Request {

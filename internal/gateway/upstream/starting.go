@@ -22,13 +22,21 @@ var errStarting = fmt.Errorf("%w: the apiserver has just started, and may have y
 type start struct {
 	since atomic.Pointer[time.Time]
 	last  atomic.Pointer[time.Time] // which outlasts its end
+	over  atomic.Bool               // the present process has been ready
 }
 
 func (s *start) begin() {
 	now := new(time.Now())
+	s.over.Store(false)
 	s.since.Store(now)
 	s.last.Store(now)
 }
+
+// Answers reports whether the apiserver answered its last probe at all.
+func (s *Server) Answers() bool { return s.health.Load() > silent }
+
+// Serves reports whether it passes its own checks, whatever it takes the gateway for.
+func (s *Server) Serves() bool { return s.health.Load() > unready }
 
 // GoneAt returns the time of the last sign that the apiserver's process had ended, or zero.
 func (s *Server) GoneAt() time.Time {
@@ -43,6 +51,7 @@ func (s *start) end(asked time.Time) {
 	if since := s.since.Load(); since != nil && !since.After(asked) {
 		s.since.CompareAndSwap(since, nil)
 	}
+	s.over.Store(s.since.Load() == nil)
 }
 
 // noteFailure takes the error of a dial or a probe, or one that ends the probes' connection.
