@@ -215,6 +215,7 @@ func TestAMachineWhoseAddressAnotherTakesIsShutOut(t *testing.T) {
 	write(t, g.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:", "host/a", "host/d").Replace(read(t, g.ConfigFile)))
 	g.prepare()
 	g.start("d")
+	g.awaitCertificatesRecorded()
 	g.apply()
 	g.waitWhole()
 	g.everywhere(old, false)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -12,22 +11,13 @@ import (
 // A certificate is shut out by its common name. `keyspace certs` gives each machine its own name, but an operator's
 // certificates can have any. A machine is often dead when it is dropped, so the catalog records those names beforehand.
 
-// recordCertificates keeps State.Certificates up to date. A name that a machine no longer presents is shut out,
-// since another box may have taken the machine's name or address, and the old one still have its key.
+// recordCertificates keeps State.Certificates up to date.
 func (r *round) recordCertificates() {
 	names, differs := map[string]string{}, false
-	var former []string
 	for _, m := range r.File.Machines {
-		name := r.certificateOf(m.Name)
-		if name != "" {
+		if name := r.certificateOf(m.Name); name != "" {
 			names[m.Name], differs = name, differs || name != m.Name
 		}
-		if was := r.State.Certificates[m.Name]; was != "" && was != name && r.File.Machine(was) == nil {
-			former = append(former, was)
-		}
-	}
-	if len(former) > 0 {
-		r.edit().Removed = r.unused(slices.Concat(r.State.Removed, former), nil)
 	}
 	if !differs {
 		names = nil
@@ -37,13 +27,10 @@ func (r *round) recordCertificates() {
 	}
 }
 
-// inheritCertificate gives a renamed machine the record of its old name, for recordCertificates to compare.
-// If it is known to present another name than the old one, that is shut out at once, as if it had departed.
-func inheritCertificate(next *catalog.State, old, renamed string) {
-	names := map[string]string{}
-	maps.Copy(names, next.Certificates)
-	names[renamed] = cmp.Or(names[old], old)
-	if next.Certificates = names; names[renamed] != old {
+// shutOutRenamed shuts a machine's old name out, if it is known to present its new name already. Another box may have taken its address.
+// A mere change of certificate shuts nothing out, since the operator may go back, or a client share the old one.
+func shutOutRenamed(next *catalog.State, old, renamed string) {
+	if next.Certificates[old] == renamed {
 		next.Removed = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Removed, []string{old}))))
 	}
 }

@@ -8,30 +8,24 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-func TestANameThatAMachineNoLongerPresentsIsShutOut(t *testing.T) {
-	for name, c := range map[string]struct {
-		was, is, other string // the names in the certificates of a, and in that of b
-		want           []string
-	}{
-		"another box has its name":    {"store-1", "store-9", "store-2", []string{"store-1"}},
-		"it has kept its certificate": {"store-1", "store-1", "store-2", nil},
-		"it has yet to be heard":      {"store-1", "", "store-2", nil},
-		"a member shares the old one": {"shared", "store-1", "shared", nil},
-		"the old one is a machine's":  {"a", "store-1", "store-2", nil},
+func TestAChangeOfCertificateShutsNothingOut(t *testing.T) {
+	for name, c := range map[string]struct{ was, other string }{
+		"the operator may go back":       {"etcd-1", "etcd-2"},
+		"a client may share the old one": {"kubernetes", "store-2"},
 	} {
 		state := &catalog.State{Certificates: map[string]string{"a": c.was, "b": c.other}}
-		if got := shutOutOnHearing(state, fileOfThree(t, "a"), "a", c.is); !slices.Equal(got, c.want) {
-			t.Errorf("%s: %q are shut out, want %q", name, got, c.want)
+		if got := shutOutOnHearing(state, fileOfThree(t, "a"), "a", "store-1"); len(got) > 0 {
+			t.Errorf("%s, but %q are shut out", name, got)
 		}
 	}
 }
 
 // A box at a machine's address answers for it, so the catalog may have its certificate before the file has its name.
-func TestARenamedMachinesOldNameIsShutOutUnlessItPresentsThat(t *testing.T) {
+func TestARenamedMachinesOldNameIsShutOutIfItPresentsItsNewOne(t *testing.T) {
 	for _, c := range []struct {
 		recorded, presented string
 		want                []string
-	}{{"", "d", []string{"a"}}, {"a", "d", []string{"a"}}, {"d", "d", []string{"a"}}, {"", "a", nil}, {"a", "a", nil}} {
+	}{{"d", "d", []string{"a"}}, {"store-1", "store-1", nil}, {"", "a", nil}, {"a", "a", nil}} {
 		state, renamed := &catalog.State{Certificates: map[string]string{"a": c.recorded}}, fileOfThree(t, "d")
 		followMachines(state, fileOfThree(t, "a"), renamed)
 		if got := shutOutOnHearing(state, renamed, "d", c.presented); !slices.Equal(got, c.want) {

@@ -121,7 +121,7 @@ func followMachines(next *catalog.State, from, to *topology.Cluster) {
 	}
 	for _, m := range from.Machines {
 		if successor := to.MachineAt(m.AdminAddress); to.Machine(m.Name) == nil && successor != nil {
-			inheritCertificate(next, m.Name, successor.Name)
+			shutOutRenamed(next, m.Name, successor.Name)
 		}
 	}
 	renumbered := slices.Clone(next.Renumbered)

@@ -39,16 +39,11 @@ func (s *session) checkCanShutOut(target *topology.Cluster) error {
 func (s *session) tellOfReusedNames(target *topology.Cluster) {
 	for _, m := range s.cluster.Machines {
 		successor := cmp.Or(target.Machine(m.Name), target.MachineAt(m.AdminAddress))
-		if s.client.Trust == nil || successor == nil || !s.runs(successor.Name) || successor.Name == m.Name && successor.Host == m.Host {
+		if s.client.Trust == nil || successor == nil || successor.Name == m.Name && successor.Host == m.Host {
 			continue
 		}
-		was := cmp.Or(s.state.Certificates[m.Name], m.Name)
-		if successor.AdminAddress == m.AdminAddress { // the record may be of the new box already
-			was = m.Name
-		}
-		if was == s.certificateOf(successor.Name) || target.Machine(was) != nil {
-			s.say("whoever has the old key of %s keeps a peer's rights, since the name %q stays in use: "+
-				"if a box that has left may still have that key, replace the authority, as docs/security.md says", m.Name, was)
+		if shutOut := successor.Name != m.Name && s.state.Certificates[m.Name] == successor.Name; !shutOut {
+			s.say("whoever has the old key of %s keeps a peer's rights: if a box that has left may still have that key, replace the authority, as docs/security.md says", m.Name)
 		}
 	}
 }
