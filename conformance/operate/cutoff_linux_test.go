@@ -120,12 +120,7 @@ func TestARoutersRulesLapseBesideAShardsOnlyReplica(t *testing.T) {
 	client = f.Dial(nil, beside.Ports[0].Address)
 	expect(t, client, "key", "value")
 	f.stopEach([]string{"b", "c"})
-	f.waitUntil("the rules to lapse", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		defer cancel()
-		_, err := client.Get(ctx, "key", clientv3.WithSerializable())
-		return err != nil
-	})
+	f.awaitLapse(client)
 	if got, err := client.Get(patient(t), "/registry/pods/n/p", clientv3.WithSerializable()); err != nil || got.Count != 1 {
 		t.Errorf("a serializable get from the only replica gave %v, %v", got, err)
 	}
@@ -141,4 +136,32 @@ func TestARecoveryOfTheCatalogLiftsNoDenialOfTheCallersFile(t *testing.T) {
 	f.start("c")
 	f.change("recover", "--catalog", "--accept-data-loss")
 	f.waitUntil("c to have the denial", func() bool { return strings.Contains(read(t, filepath.Join(f.Dir, "c", "cluster.yaml")), "/secret/") })
+}
+
+func TestARoutersRulesLapseThoughItHearsAnotherMachineWithAnOnlyReplica(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(machine("c"), machine("c")+machine("d"))
+	f.edit(small, "shards: [{name: default, machines: [b, c, d]}, {name: pods, replicas: 1, machines: [a]}]\nlanes: [{name: main, unified: true, routers: 4}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		f.start(name, "--init")
+	}
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "value")
+	f.change("check")
+	routers := f.file().Routers
+	client := f.Dial(nil, routers[slices.IndexFunc(routers, func(r *topology.Router) bool { return r.Machine.Name == "b" })].Ports[0].Address)
+	expect(t, client, "key", "value")
+	f.stopEach([]string{"c", "d"})
+	f.awaitLapse(client)
+}
+
+// awaitLapse waits until a router refuses serializable reads of the default shard.
+func (f *fleet) awaitLapse(client *clientv3.Client) {
+	f.waitUntil("the rules to lapse", func() bool {
+		ctx, cancel := context.WithTimeout(f.t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := client.Get(ctx, "key", clientv3.WithSerializable())
+		return err != nil
+	})
 }
