@@ -13,4 +13,6 @@ I first meant to keep the last file only if it had a key, for fear of writing in
 **That fix was incomplete,** as a second tester showed. The library was asked only if the file encrypted Events or Leases. A capital in the resource's name, or `identity` moved first beside a short secret, hid the resource, so the file was taken and the key dropped.
 Such a file is now held to the library's rules too, but for blank secrets, which the manual allows. One of the library's errors, for two providers in one entry, quotes their secrets, so we leave that value out.
 
+A third tester got past that with `Identity:` for `identity:`, and with a wrong `apiVersion`: our parser ignored both. The file is now read by the same strict decoder as at an apiserver.
+
 **Tests.** `TestAFileThatTheLibraryRefusesLeavesTheLastKey` and `TestASlipThatHidesTheResourceLeavesTheLastKey`. **Cost.** None.

@@ -9,9 +9,10 @@ import (
 	"strings"
 	"time"
 
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
+	"k8s.io/apimachinery/pkg/runtime/serializer/json"
 	"k8s.io/apimachinery/pkg/util/validation/field"
-	"k8s.io/apimachinery/pkg/util/yaml"
 	apiserverapi "k8s.io/apiserver/pkg/apis/apiserver"
 	apiserver "k8s.io/apiserver/pkg/apis/apiserver/v1"
 	"k8s.io/apiserver/pkg/apis/apiserver/validation"
@@ -44,7 +45,9 @@ func failing(err error) keySource {
 // loadConfig touches no key and no KMS plugin unless one of the resources is encrypted.
 func loadConfig(ctx context.Context, path string, text []byte, resources []schema.GroupResource) (*config, error) {
 	var file apiserver.EncryptionConfiguration
-	err := yaml.UnmarshalStrict(text, &file)
+	scheme := runtime.NewScheme()
+	scheme.AddKnownTypes(apiserver.SchemeGroupVersion, &file)
+	_, _, err := json.NewSerializerWithOptions(json.DefaultMetaFactory, scheme, scheme, json.SerializerOptions{Yaml: true, Strict: true}).Decode(text, nil, &file)
 	if err != nil || len(file.Resources) == 0 || file.Kind != "EncryptionConfiguration" || file.APIVersion == "" {
 		return nil, errors.New(path + " is not an EncryptionConfiguration") // a parser's own error could quote a key
 	}

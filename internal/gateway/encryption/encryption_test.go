@@ -158,7 +158,10 @@ func TestAnUnusableFileShowsNoSecretAndLeavesTheLastKey(t *testing.T) {
 	r.configure("events", static("aescbc", "a", secretA))
 	keys, good := r.open(), string(must(os.ReadFile(r.path)))
 	key := must(keys.Key(events))
-	for _, text := range []string{"", good[:len(good)-9], strings.Replace(good, "kind: EncryptionConfiguration,", "", 1), strings.Replace(good, "secret:", "secrets:", 1)} {
+	for _, text := range []string{"", good[:len(good)-9], strings.Replace(good, "kind: EncryptionConfiguration,", "", 1), strings.Replace(good, "secret:", "secrets:", 1),
+		strings.Replace(good, "providers: [", "providers: [{Identity: {}}, ", 1),
+		strings.NewReplacer("providers: [", "providers: [{identity: {}}, ", "k8s.io/v1", "k8s.io/v2").Replace(good),
+	} {
 		r.write(text)
 		_, openErr := Open(t.Context(), r.path, []schema.GroupResource{events}, slog.Default())
 		err := keys.reload(t.Context())
