@@ -24,6 +24,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -155,9 +156,13 @@ func TestAReplicaThatDiffersServesUntilItIsCompared(t *testing.T) {
 	const odd = "default-2"
 	c := harness.Start(t, harness.Options{Config: small})
 	foundDiffering(t, c, odd)
-	if ttl := ttlFrom(t, c, odd); ttl != wrongTTL {
-		t.Errorf("%s answered %d, but the manual says that it goes by its own state", odd, ttl)
+	var wrong error
+	if ttl := ttlFrom(t, c, odd); ttl == wrongTTL {
+		wrong = fmt.Errorf("%s answered %d", odd, ttl)
+	} else if ttl != rightTTL {
+		t.Errorf("%s answered %d, which no replica has", odd, ttl)
 	}
+	knownbug.Shows(t, "a replica of which only the TTL leases differ serves until it is compared", wrong)
 }
 
 // ttlFrom is renewedTTL under one leader, though a busy machine may cost that the lead.

@@ -251,8 +251,8 @@ func (w watchReader) next() (kind string, version int) {
 
 // nextUpTo is next, but passes the bookmarks before a version. One falls due in any watch that lasts 30 s, as they do on starved cores.
 func (w watchReader) nextUpTo(wanted int) (kind string, version int) {
-	for {
-		if kind, version = w.next(); kind != "BOOKMARK" || version >= wanted {
+	for last := 0; ; last = version {
+		if kind, version = w.next(); kind != "BOOKMARK" || version >= wanted || version < last {
 			return kind, version
 		}
 	}
