@@ -212,6 +212,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [huge-pages-for-the-heap](huge-pages-for-the-heap.md): Busy processes move their heaps onto huge pages, for 1 to 3% of a flood's CPU.
 - [the-floods-remaining-bottlenecks](the-floods-remaining-bottlenecks.md): The rollout, plain and encrypted, is divided by stage and by link.
 - [a-renewal-across-machines](a-renewal-across-machines.md): A renewal's time is divided by stage, and most of it is the network.
+- [timing-4ad84376](timing-4ad84376.md): A round of fixes cost the main job nothing that three runs could show.
 
 ## Scale
 
