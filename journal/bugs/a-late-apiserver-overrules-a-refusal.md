@@ -19,6 +19,8 @@ An apiserver that is marked late is not tried. A request to which no pod gives a
 | Hold the other to the store's version | In a rollout all are late, and none could help. It is used only if the refuser does not tell its version |
 | Keep the first refusal, to send if the proof fails | A relay would have to hold an answer of any size. Asking again is safe, and rare |
 
+**It caused a bug.** [Refusals held the nodes' turns](refusals-hold-the-nodes-turns.md), which ended the waits below.
+
 **Cost.** Each second opinion waits for two small reads from caches. Beside a late apiserver that is not marked, a true refusal waits 2 s for each comparison, its own and one under way. This has not been run at full size.
 
 **Left.** A gateway without its role for the probes gives no second opinions. No API tells how far an authorizer has come, so its apiserver's cache of pods stands for it. That says nothing of roles.

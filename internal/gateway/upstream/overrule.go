@@ -3,7 +3,7 @@ package upstream
 import (
 	"context"
 	"net/http"
-	"net/url"
+	"strconv"
 	"sync"
 	"time"
 
@@ -12,17 +12,23 @@ import (
 	"example.com/keyspace.git/internal/gateway/awake"
 )
 
-// catchUpTime is how long an apiserver has to show that it knows what another did. A true refusal waits for that.
-const catchUpTime = 2 * time.Second
+const (
+	// lookTime is for a read of a cache as it is, which even a late apiserver answers at once.
+	lookTime = 2 * time.Second
+	// catchUpTime is how long a cache has to come as far as another.
+	catchUpTime = 500 * time.Millisecond
+)
 
 // comparisons finds whether one apiserver may overrule another's refusal. It is safe for concurrent use.
 //
 // A refusal may mean that its apiserver has yet to hear of a new pod, or that it is the first to hear that a pod is gone.
 // So only one whose cache of pods has come as far is asked. See journal/bugs/a-late-apiserver-overrules-a-refusal.md.
+// A request keeps its turn meanwhile, so none waits for a cache that was behind at the last look too.
 type comparisons struct {
 	mu sync.Mutex
 	// waiting has an entry for each pair that is being compared, with those who came too late for that, and share the next comparison.
 	waiting map[pair][]func(*Server)
+	behind  sync.Map // has each pair whose other was behind at the last look
 }
 
 type pair struct{ refuser, other *Server }
@@ -44,11 +50,23 @@ func (c *comparisons) askBetterInformed(refuser, other *Server, ask func(*Server
 
 func (c *comparisons) compareForAll(p pair) {
 	for asks := c.take(p); len(asks) > 0; asks = c.take(p) {
-		server := p.betterInformed()
+		server := c.betterInformed(p)
 		for _, ask := range asks {
 			ask(server)
 		}
 	}
+}
+
+func (c *comparisons) betterInformed(p pair) *Server {
+	_, wasBehind := c.behind.LoadAndDelete(p)
+	informed, behind := compare(p.refuser.podVersion, p.other.podVersion, wasBehind)
+	if behind {
+		c.behind.Store(p, true)
+	}
+	if informed {
+		return p.other
+	}
+	return p.refuser
 }
 
 func (c *comparisons) take(p pair) []func(*Server) {
@@ -61,22 +79,34 @@ func (c *comparisons) take(p pair) []func(*Server) {
 	return asks
 }
 
-// betterInformed holds the other to the store's version if the refuser does not tell its own.
-func (p pair) betterInformed() *Server {
-	probe := podProbe
-	if version, err := p.refuser.podVersion(podProbe + "&resourceVersion=0"); err == nil && version != "" {
-		probe += "&resourceVersionMatch=NotOlderThan&resourceVersion=" + url.QueryEscape(version)
+// compare reports whether the other may be asked, and whether it was behind at the first look.
+// It is held to the store's version if the refuser does not tell its own.
+func compare(refuser, other podVersions, wasBehind bool) (informed, behind bool) {
+	const fromCache = "&resourceVersion=0"
+	needed, err := refuser(fromCache, lookTime)
+	if err != nil {
+		_, err = other("", catchUpTime)
+		return err == nil, wasBehind
 	}
-	if _, err := p.other.podVersion(probe); err != nil {
-		return p.refuser
+	if has, err := other(fromCache, lookTime); err == nil && has >= needed {
+		return true, false
 	}
-	return p.other
+	if wasBehind {
+		return false, true
+	}
+	_, err = other("&resourceVersionMatch=NotOlderThan&resourceVersion="+strconv.FormatUint(needed, 10), catchUpTime)
+	return err == nil, true
 }
 
-func (s *Server) podVersion(probe string) (string, error) {
-	ctx, cancel := awake.WithTimeout(context.Background(), catchUpTime)
+// podVersions gives the version of an apiserver's list of pods, for the rest of a query.
+type podVersions func(query string, timeout time.Duration) (uint64, error)
+
+func (s *Server) podVersion(query string, timeout time.Duration) (uint64, error) {
+	ctx, cancel := awake.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	var list struct{ Metadata metav1.ListMeta }
-	err := s.Ask(ctx, http.MethodGet, probe, "", nil, &list)
-	return list.Metadata.ResourceVersion, err
+	if err := s.Ask(ctx, http.MethodGet, podProbe+query, "", nil, &list); err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(list.Metadata.ResourceVersion, 10, 64)
 }
