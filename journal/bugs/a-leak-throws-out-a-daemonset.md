@@ -14,6 +14,8 @@ A single pod gives way first if the square of its spares passes the highest flow
 | Spares alone | A sound DaemonSet with two connections in each pod would lose its second ones to the leak |
 | The pod with most always loses | A leak in every pod of a DaemonSet would cut an operator with ten connections down to two or three |
 
+**It caused a bug.** [Many tokens threw out other users](many-tokens-throw-out-other-users.md).
+
 **Cost.** In a gateway that is full of only connections, a sound pod loses its second before another's first is refused.
 
 **Left.** A leak can keep about the square root of a DaemonSet's spares, such as 20 of 400. In a gateway that is full without it, those come from the DaemonSet's spares.

@@ -10,13 +10,14 @@ import (
 
 // holders shares the connections of known callers by who asks. It is safe for concurrent use.
 //
-// Each node, and each user with a certificate, has one connection in reserve. When there are too many, no account loses
-// its only connection while any has a spare, which is one beyond its first. See journal/bugs/one-pod-takes-every-connection.md.
+// Each node, and each user with a certificate, has one connection in reserve. When there are too many, spares
+// mostly go first, which are an account's connections beyond its first. See journal/bugs/many-tokens-throw-out-other-users.md.
 type holders struct {
 	most int
 	held atomic.Int64
 
 	mu      sync.Mutex
+	added   uint64
 	flows   map[uint64]*flow
 	ranking ranking[*flow] // by their connections that are not reserved
 
@@ -38,6 +39,7 @@ type account struct {
 	id       uint64
 	flow     *flow
 	node     bool
+	shared   bool // its credential names no node or pod, so each connection may be another caller's
 	reserved int
 	peers    list.List // of *Peer, the oldest first
 }
@@ -46,7 +48,8 @@ type account struct {
 type holding struct {
 	account *account // or nil
 	place   *list.Element
-	over    bool // its connection has ended, or must
+	number  uint64 // higher for newer ones
+	over    bool   // its connection has ended, or must
 }
 
 // add counts a peer as the caller's, and no longer as any other's. It returns the peer that must give way, or nil.
@@ -66,17 +69,19 @@ func (h *holders) add(p *Peer, caller identity.Caller) (loser *Peer) {
 	a := f.accounts[caller.Account()]
 	if a == nil {
 		a = &account{id: caller.Account(), flow: f, node: caller.Node}
+		a.shared = !caller.Node && identity.ClaimsOf(caller.Authorization).Pod == ""
 		if caller.Node || caller.User != nil {
 			a.reserved = 1
 		}
 		f.accounts[a.id] = a
 	}
-	p.holding = holding{account: a, place: a.peers.PushBack(p)}
+	h.added++
+	p.holding = holding{account: a, place: a.peers.PushBack(p), number: h.added}
 	h.recountLocked(a)
 	if h.held.Add(1) <= int64(h.most) {
 		return nil
 	}
-	if a, ok := h.greediestLocked(); ok {
+	if a, ok := h.losingLocked(a); ok {
 		loser = a.leastNeeded()
 		h.releaseLocked(loser)
 		loser.holding.over = true
@@ -84,21 +89,46 @@ func (h *holders) add(p *Peer, caller identity.Caller) (loser *Peer) {
 	return loser
 }
 
-// greediestLocked returns the account that must lose a connection, or false if all are reserved.
+// losingLocked returns the account that must lose a connection, or false if all are reserved.
+//
+// That is the greediest, unless its spares may be other callers' only connections, and another flow holds more.
+// No count tells a shared credential from a leak, so then the later of the two gives way. A few such spares, as an operator's, always stay.
+func (h *holders) losingLocked(newcomer *account) (*account, bool) {
+	f, ok := h.ranking.highest()
+	if !ok {
+		return nil, false
+	}
+	largest, _ := f.ranking.highest()
+	greediest, ok := h.greediestLocked()
+	switch {
+	case !ok:
+		return largest, true
+	case !greediest.shared || greediest.flow.count == f.count:
+		return greediest, true
+	case !newcomer.shared && newcomer.spares.squared() > f.count:
+		return newcomer, true // since a pod's leak must cost neither
+	case greediest.flow.spares.squared() <= f.count || largest.leastNeeded().holding.number > greediest.leastNeeded().holding.number:
+		return largest, true
+	}
+	return greediest, true
+}
+
+// greediestLocked returns the account whose spares go first, or false if none has any.
 //
 // That is the largest account of the flow with most spares, so that a leak in each pod of a DaemonSet costs no other user.
 // But a sound DaemonSet may have a spare in each pod too. So one account's spares weigh as their square against a flow's sum.
 func (h *holders) greediestLocked() (*account, bool) {
 	f, ok := h.flowsBySpares.highest()
 	if !ok {
-		if f, ok = h.ranking.highest(); !ok {
-			return nil, false
-		}
-	} else if a, _ := h.accountsBySpares.highest(); a.spares.count*a.spares.count > f.spares.count {
+		return nil, false
+	}
+	if a, _ := h.accountsBySpares.highest(); a.spares.squared() > f.spares.count {
 		return a, true
 	}
 	return f.ranking.highest()
 }
+
+func (r rank) squared() int { return r.count * r.count }
 
 // leastNeeded is mostly the newest, so that those who lose do not take each other's places in turn.
 // But a node's older connection may be one that it has left, and must not keep its new one out.

@@ -51,6 +51,7 @@ func (c Caller) FlowName() string {
 type Claims struct {
 	Subject string
 	Expiry  time.Time // or zero
+	Pod     string    // to which it is bound, or ""
 }
 
 // ClaimsOf reads an Authorization header with a JWT, and checks nothing: believe it only if an apiserver has taken the token. Another token has no claims.
@@ -58,8 +59,9 @@ func ClaimsOf(authorization string) (claims Claims) {
 	_, rest, _ := strings.Cut(tokenOf(authorization), ".")
 	encoded, _, _ := strings.Cut(rest, ".")
 	var stated struct {
-		Sub string
-		Exp *float64
+		Sub        string
+		Exp        *float64
+		Kubernetes struct{ Pod struct{ Name string } } `json:"kubernetes.io"` // as in Kubernetes' "Managing Service Accounts"
 	}
 	payload, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err != nil || json.Unmarshal(payload, &stated) != nil {
@@ -68,6 +70,6 @@ func ClaimsOf(authorization string) (claims Claims) {
 	if stated.Exp != nil {
 		claims.Expiry = time.Unix(int64(*stated.Exp), 0)
 	}
-	claims.Subject = stated.Sub
+	claims.Subject, claims.Pod = stated.Sub, stated.Kubernetes.Pod.Name
 	return claims
 }
