@@ -21,6 +21,8 @@ const (
 	readEvery = 500 * time.Millisecond
 	// The reads of the store, a watch and an apiserver's probes have all timed out by then.
 	outageShowsWithin = 2 * Freshness
+	// Package pulse ends a process that stalls for longer. After a longer pause, a rule may have changed before the outage began.
+	longestSparedStall = 15 * time.Second
 )
 
 var errNotLocated = errors.New("the store is not known to hold them")
@@ -73,11 +75,11 @@ func (m *mirror[V]) learn(began time.Time, err error) {
 	}
 }
 
-// hold takes a time at which there was nothing newer to be had. Rules that were not good until about then, or until the gateway stalled, stay stale.
+// hold takes a time at which there was nothing newer to be had. Rules that were not good until about then, or until a short stall of the gateway, stay stale.
 func (m *mirror[V]) hold(at time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if at.Sub(m.held)-m.stalls.since(m.held) < outageShowsWithin {
+	if at.Sub(m.held)-min(m.stalls.since(m.held), longestSparedStall) < outageShowsWithin {
 		m.held = at
 	}
 }

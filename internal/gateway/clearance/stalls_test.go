@@ -28,6 +28,17 @@ func TestTheLastRulesOutlastAStallButNoOtherGap(t *testing.T) {
 	}
 }
 
+func TestTheLastRulesDoNotOutlastAPauseOfTheWholeGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mirror[bool]{stalls: newStalls()}
+		m.learn(time.Now(), nil)
+		time.Sleep(30 * time.Second)
+		if m.hold(time.Now()); m.evidence(Leases).fault() == nil {
+			t.Error("rules that may have changed meanwhile still hold")
+		}
+	})
+}
+
 func TestAStallEndsEventsOnlyIfAnAPIServerServedInIt(t *testing.T) {
 	for _, condition := range []condition{gone, cutOff} {
 		synctest.Test(t, func(t *testing.T) {
