@@ -305,6 +305,7 @@ These bugs' files also hold a key decision, or a proof that no fix keeps every p
 - [the-final-check-after-f84e26c8](the-final-check-after-f84e26c8.md): Every earlier find was run again, calls were recorded under faults, and each release's files were opened.
 - [suspected-wrong-answers-tried-again](suspected-wrong-answers-tried-again.md): Three alarms came back as their checkers' errors, and one did not come back.
 - [tests-of-the-open-bugs](tests-of-the-open-bugs.md): An open bug's test shows its cause on a mock or a model, so that it shows every time.
+- [what-ci-needs](what-ci-needs.md): CI takes 39 minutes and 14 GB, and the replica's tests have disks of their own.
 
 ## Earlier measurements
 

@@ -66,6 +66,8 @@ On four busy cores with no added delay, three runs of each took turns, the new o
 | Its swaps that succeed | 13, 15, 14 | 13, 16, 10 |
 | Eight clients on one key: a swap that fails | 81, 100, 65 | 60, 58, 66 |
 
+At 9ff0908c the unchanged test passed 100 runs of 100, with two cores for each and 14 at a time.
+
 ## What is left
 
 In four of those five slowest runs the slow write was a swap that **succeeded,** in 5.3 to 6.8 s. The old build had one of 6.4 s. So the test can still fail, though we expect that to be rarer.

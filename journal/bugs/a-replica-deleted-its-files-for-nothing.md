@@ -12,6 +12,7 @@ The lease shard stayed down with two of three replicas running, where fa530fa4 t
 "Never while nothing is free" was the tester's proposal. It would bring back the first bug, in which the lease log takes a small disk's last MiB. That is what the second condition is for.
 
 **Left.** A program that keeps writing to a disk of which one replica has over half can still take the freed room. Writing the snapshot over the old files would close that.
+So may another shard's replica: in one run of seven, a second tester saw a replica still lost 21 s after deleting, beside one that grew. That was not traced.
 A leader sends a snapshot that cannot fit again every 0.6 s.
 
 **Test.** `TestFilesAreNotDeletedForRoomThatAnotherWriterWouldTake`. Both of the tester's cases now hold, and so does the first bug's, in one run each.

@@ -13,6 +13,10 @@ The same tester saw a revoked token renew beside a draining apiserver, whose 401
 `TestA401IsDoubtedOnlyUntilItsAPIServerHasBeenReady`.
 
 **Cost.** In the rules' outage, a frozen gateway is replaced after 15 s, not 1 s. A node's token is remembered, by its hash, for 10 minutes.
+An apiserver whose token webhook has stopped also answers 401. If that happens as the last one drains, good tokens end until one is back: another tester showed that, in two runs of two.
+
+**A bug of this fix,** from that tester. The whole gateway was paused for 51 s, in which a webhook was added and the default shard then stopped. It came back to renew by its old rules, since any stall was excused.
+Now only the 15 s are, for which its parent spares it: `TestTheLastRulesDoNotOutlastAPauseOfTheWholeGateway`.
 
 **Left.** A gateway that crashes, restarts or stalls for over 15 s late in the default shard's outage still forwards nothing for certificates.
 It must read from `kube-system` which headers the apiservers believe, and by then they have dropped that cache. Handing those to the next process was not tried.
