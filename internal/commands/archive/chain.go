@@ -115,6 +115,12 @@ func (s *shardFollower) sourceOf(group *topology.Shard) *source {
 	return s.sources[group.Name]
 }
 
+// gatesOf returns a basis's Gates. A new shard serves for a moment before its leader records the layout's keys as its own, which changes nothing.
+func gatesOf(moment state.Moment, layoutKeys []byte) []byte {
+	owned := []byte(cmp.Or(moment.Owned, string(layoutKeys)))
+	return shardapi.MoveState{Load: moment.Gates.Load, Fences: moment.Gates.Fences}.AppendGates(owned)
+}
+
 func (s *shardFollower) extend(ctx context.Context, v *view) error {
 	shard := v.client.Cluster.Shard(s.name)
 	s.copies.collect(ctx)
@@ -123,10 +129,10 @@ func (s *shardFollower) extend(ctx context.Context, v *view) error {
 	if err != nil {
 		return err
 	}
-	gates := shardapi.MoveState{Load: moment.Gates.Load, Fences: moment.Gates.Fences}.AppendGates([]byte(moment.Owned))
+	keys := v.client.Cluster.Ownership(shard).Append(nil)
 	next := chainEnd{
 		segment: segment{shard: s.name, at: max(stampNow(), s.chain.at+1), revision: moment.Revision}, moment: moment, dictionaries: map[int][]packing.ID{},
-		basis: basis{mark.History, moment.Epoch, len(shard.Stripes), v.client.Cluster.Ownership(shard).Append(nil), gates, v.LeftOut},
+		basis: basis{mark.History, moment.Epoch, len(shard.Stripes), keys, gatesOf(moment, keys), v.LeftOut},
 	}
 	if s.chain.revision > 0 && !reflect.DeepEqual(next.basis, s.chain.basis) {
 		s.breakChain("the shard has been restored or recovered, or other keys are in it")
